@@ -29,7 +29,7 @@ type FleetQuery struct {
 // Appliance is one agent that reports on an Object, or an object that has no such agent.
 //
 // Wanted is the object's head, and Applied the last version that the agent has applied or gone back to, or 0.
-// State is ApplianceCurrent, ApplianceBehind, ApplianceWaiting, ApplianceUnreported or ApplianceConfirming, or else RolloutFailed or RolloutHeld.
+// State is ApplianceCurrent, ApplianceBehind, ApplianceWaiting, ApplianceUnreported or ApplianceConfirming, or else RolloutFailed, RolloutHeld or RolloutScheduled.
 // It is RolloutUnknown if the report can't be read, if a loss leaves it in doubt, or if another name than the agent's wrote it,
 // which is then the ReportAuthor. Presence is ApplianceOnline, RolloutOff or RolloutUnknown.
 // LastContact is zero if it is not known, and Detail then says why. An appliance is Cloned if it runs in two places at once.

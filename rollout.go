@@ -138,13 +138,14 @@ type RolloutCounts struct {
 	// Waves and MaxFailed are those that the run goes by: its own, or else the plan's.
 	Waves     int `json:"-"`
 	MaxFailed int `json:"-"`
-	// Applied, Failed, Silent, Off and Held divide the committed objects by what the agents had reported at the last count.
+	// Applied, Failed, Silent, Off, Held and Scheduled divide the committed objects by what the agents had reported at the last count.
 	// They include those that only the rollout's other runs name.
-	Applied int `json:"-"`
-	Failed  int `json:"-"`
-	Silent  int `json:"-"`
-	Off     int `json:"-"`
-	Held    int `json:"-"`
+	Applied   int `json:"-"`
+	Failed    int `json:"-"`
+	Silent    int `json:"-"`
+	Off       int `json:"-"`
+	Held      int `json:"-"`
+	Scheduled int `json:"-"`
 	// RolledBack is those of Failed whose agents have gone back to their last good version.
 	RolledBack int `json:"-"`
 	// Waiting means that the wave has committed, and that its reports are awaited.
@@ -295,6 +296,8 @@ const (
 	RolloutOff = fleet.Off
 	// RolloutHeld means that a technician holds the file, and that the agent is online.
 	RolloutHeld = fleet.Held
+	// RolloutScheduled means that the agent is online, and waits for its window. A wave waits for it, however long that takes.
+	RolloutScheduled = fleet.Scheduled
 )
 
 // Errors of the calls about a rollout.

@@ -24,7 +24,7 @@ A line of --diff has object, any creates and approval, and either diff or same_a
 An object may also be reused (the ID belongs to other contents), too_old (to tell) or unknown (no answer: exit code 4).
 
 With --json, a line of --list has object, state, report, and any version, report_object, error, rolled_back and silence.
-A silence is unconfirmed, after_applying or after_hold (it then lost contact), maybe_off (the nodes can't vouch that it
+A silence is unconfirmed, after_applying, after_hold or after_scheduling (it then lost contact), maybe_off (the nodes can't vouch that it
 has been off since before its wave), cloned (two copies keep its report), unreadable, or foreign_report (report_author
 wrote it, and not the agent).
 The last line has id, prefix, aborted, no_plan, objects, a count for each state, and the plan's author, message, match,
@@ -61,9 +61,9 @@ versions, opened (those whose contents were checked), dropped (those that a rete
 	ReportFormat = `
 
 A report, whose name may have up to 480 bytes, has format, object, version, id, hash, epoch and these:
-  status                applied, failed, held, or confirming, from before an install with --confirm-within until its trial is over
+  status                applied, failed, held, scheduled, or confirming, from before an install with --confirm-within until its trial is over
   confirm_within_s      that flag, in seconds, while the status is confirming
-  step, error           what failed (unpack, approval, check, write, hook or confirm), and why, or what delays a trial
+  step, error           what failed (unpack, approval, check, when, write, hook or confirm), and why, or what delays a trial
   repaired              how the directory had been changed when the agent last put this version back
   rolled_back, back_to  the version is rejected, and the file holds that earlier one
   earlier               the same for up to seven earlier versions

@@ -15,7 +15,7 @@ import (
 
 func AgentCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "agent OBJECT {--file PATH | --dir PATH} [--trust FILE] [--check CMD] [--exec CMD] [--confirm-within D] [--report OBJECT]",
+		Use:   "agent OBJECT {--file PATH | --dir PATH} [--trust FILE] [--check CMD] [--when CMD] [--exec CMD] [--report OBJECT]",
 		Short: "Keep a file, or a directory, equal to an object's verified head",
 		Long: `Keep PATH equal to the object's verified head, and run --exec after each change.
 
@@ -26,11 +26,15 @@ With --dir, each version is a bundle. The whole directory is replaced in one ste
 With --trust, it installs only what has been approved under a policy of those roots: see "ledgerlock approve".
 It then runs no command for a version whose contents it has applied already.
 
-Both commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set.
+The commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set.
 
 --check runs before a new version is installed, and the old file stays if it fails. It gets the new contents on
 standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name, among copies of the neighbours of PATH.
 With --dir, they name a copy of the new directory. If the agent may mount, the check sees that at PATH too.
+
+--when runs after the check. If it exits 0, the version is installed. If it exits 1, the version is reported as scheduled, and
+it runs again within 10 s. Anything else is a failure. Going back and repairs don't wait. Nor do the contents from before this
+appliance's last change, unless that was a revert itself. Contents that it has applied already run no command.
 
 --exec runs again for the same version only if it failed, if the agent was killed before it had recorded the
 success, or if the file or the state directory was restored, edited or lost.
@@ -53,9 +57,10 @@ pass it by.` + cli.ReportFormat,
 	dir := cmd.Flags().String("dir", "", "keep the directory at this `path`, in place of --file")
 	trust := cmd.Flags().String("trust", "", "install only what has been approved, by the roots in this `file`")
 	cmd.Flags().StringVar(&config.Check, "check", "", "a shell `command` that new contents must pass before they are installed")
+	cmd.Flags().StringVar(&config.When, "when", "", "a shell `command` that exits 0 if a change may be installed now, and 1 if it must wait")
 	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
 	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
-	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill either command after so long, and count it as failed")
+	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill any of the commands after so long, and count it as failed")
 	cmd.Flags().DurationVar(&config.ConfirmWithin, "confirm-within", 0, "keep a change on trial for so long, and go back unless new connections reach the cluster")
 	cmd.MarkFlagsOneRequired("file", "dir")
 	cmd.MarkFlagsMutuallyExclusive("file", "dir")
@@ -69,7 +74,7 @@ pass it by.` + cli.ReportFormat,
 		} else if config.ConfirmWithin > 0 && f.Patience(cmd) > 0 {
 			return cli.UsageErrorf("--confirm-within can't go with --timeout, since the agent must outlast an outage to go back")
 		}
-		if err := cli.RefuseEmpty(cmd, "check", "report", "trust"); err != nil {
+		if err := cli.RefuseEmpty(cmd, "check", "when", "report", "trust"); err != nil {
 			return err
 		}
 		var err error

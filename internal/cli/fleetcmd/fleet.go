@@ -46,7 +46,7 @@ func fleetStatusCommand() *cobra.Command {
 		Long: `Print a line for each agent --report on an object under PREFIX, and for each object that has none. The counts
 come last. It covers the objects and reports that this profile may read, and changes nothing.
 
-An appliance is current, behind, failed, held, confirming, waiting (for its first version), unreported or unknown.
+An appliance is current, behind, failed, held, scheduled, confirming, waiting (for its first version), unreported or unknown.
 One that has failed may be rolled_back. It is also online, off or contact_unknown, and cloned if it runs in two places
 at once. The nodes keep the last contact in memory, so it may not be known while one does not answer, or after one has
 restarted.

@@ -55,7 +55,8 @@ With --waves it takes the objects in the order of their names, or of their list.
 reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
 length of --timeout, plus twice the --confirm-within of any agent that is confirming, the silent count as failed.
 Appliances that were off before their wave, or that a technician holds, don't count, but a wave passes only once one
-of its appliances has applied the change. The same command carries a stopped rollout on, from any machine.
+of its appliances has applied the change. It waits for those that are scheduled, whatever --timeout is.
+The same command carries a stopped rollout on, from any machine.
 A run without --waves or --watch takes those of the plan. A run with --objects or --list stores no waves in the plan,
 so if it has any, each later run needs its own.
 

@@ -64,6 +64,8 @@ func noteWaves(cmd *cobra.Command, waves []ledgerlock.RolloutWave, objects int) 
 func showWave(bar *cli.ProgressBar, n ledgerlock.RolloutCounts) {
 	wave := fmt.Sprintf("wave %d of %d: ", n.Wave, n.Waves)
 	switch reported := n.Applied + n.Failed + n.Held; {
+	case !n.Watching && n.Scheduled > 0:
+		bar.Show(wave+"waiting for windows", reported, reported+n.Silent+n.Scheduled)
 	case !n.Watching:
 		bar.Show(wave+"waiting for reports", reported, reported+n.Silent)
 	case n.Watched < n.Watch:
@@ -81,6 +83,7 @@ type reportCounts struct {
 	Silent     int `json:"silent"`
 	Off        int `json:"off"`
 	Held       int `json:"held"`
+	Scheduled  int `json:"scheduled"`
 }
 
 func (n reportCounts) String() string {
@@ -91,7 +94,8 @@ func (n reportCounts) String() string {
 		return fmt.Sprintf(format, count)
 	}
 	return fmt.Sprintf("%d applied, %d failed, %d silent", n.Applied, n.Failed, n.Silent) +
-		unlessNone(", %d off", n.Off) + unlessNone(", %d held", n.Held) + unlessNone(" (%d of the failed rolled back)", n.RolledBack)
+		unlessNone(", %d off", n.Off) + unlessNone(", %d held", n.Held) + unlessNone(", %d scheduled", n.Scheduled) +
+		unlessNone(" (%d of the failed rolled back)", n.RolledBack)
 }
 
 // wavesResult is what a run in waves adds to its result.
@@ -127,7 +131,7 @@ func (w *wavesResult) add(o ledgerlock.RolloutStatus) {
 
 func (n *rolloutResult) setWaves(w *wavesResult) {
 	n.WaveResult, w.Wave, w.Of, w.Stopped = w, n.Wave, n.Waves, n.Stopped
-	w.reportCounts = reportCounts{n.Applied, n.Failed, n.RolledBack, n.Silent, n.Off, n.Held}
+	w.reportCounts = reportCounts{n.Applied, n.Failed, n.RolledBack, n.Silent, n.Off, n.Held, n.Scheduled}
 	if n.Stopped != "" && n.Stopped != ledgerlock.StoppedUnfinished {
 		n.Outcome = outcomeStopped
 	}
@@ -162,6 +166,8 @@ func remark(o ledgerlock.RolloutStatus) string {
 		return " (it is not known whether it has been off ever since before its wave)"
 	case o.Silence == fleet.AfterHold:
 		return " (it was held, and then lost contact)"
+	case o.Silence == fleet.AfterScheduling:
+		return " (it was waiting for its window, and then lost contact)"
 	case o.Silence == fleet.SharedReport:
 		return " (it is cloned, and its report speaks for only one copy)"
 	case o.Silence == fleet.ForeignReport:
@@ -181,7 +187,7 @@ func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again s
 	case n.Stopped == ledgerlock.StoppedFailed:
 		how = tolerating
 		cli.Note(c.Cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, n.MaxFailed)
-	case n.Stopped == ledgerlock.StoppedSilent && n.Applied+n.Failed+n.Held == 0 && !explained:
+	case n.Stopped == ledgerlock.StoppedSilent && n.Applied+n.Failed+n.Held+n.Scheduled == 0 && !explained:
 		cli.Note(c.Cmd, "stopped, since %s. %s", noReports, widen)
 	case n.Stopped == ledgerlock.StoppedSilent && n.Failed+n.Silent > n.MaxFailed:
 		how = tolerating
@@ -190,6 +196,9 @@ func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again s
 		cli.Note(c.Cmd, "no object is left, but the last wave has not passed, since none of its appliances has applied the change")
 	default:
 		cli.Note(c.Cmd, "stopped, since no appliance of wave %d has applied the change. %s", n.Wave, widen)
+	}
+	if n.Scheduled > 0 {
+		cli.Note(c.Cmd, "%s will still install the change in a later window, unless you revert it", cli.Plural(n.Scheduled, "scheduled appliance"))
 	}
 	rollouts := func(verb string, flags ...string) string {
 		return cli.Suggest(c.Cmd, "rollouts", []string{verb, n.ID.String()}, flags...)

@@ -289,10 +289,10 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 		}
 	}
 	if r.countsReports {
-		for _, report := range []fleet.State{fleet.Applied, fleet.Failed, fleet.RolledBack, fleet.Silent, fleet.Off, fleet.Held} {
+		for _, report := range []fleet.State{fleet.Applied, fleet.Failed, fleet.RolledBack, fleet.Silent, fleet.Off, fleet.Held, fleet.Scheduled} {
 			summary[string(report)] = counts[report]
 		}
-		n := reportCounts{counts[fleet.Applied], counts[fleet.Failed], counts[fleet.RolledBack], counts[fleet.Silent], counts[fleet.Off], counts[fleet.Held]}
+		n := reportCounts{counts[fleet.Applied], counts[fleet.Failed], counts[fleet.RolledBack], counts[fleet.Silent], counts[fleet.Off], counts[fleet.Held], counts[fleet.Scheduled]}
 		parts[len(parts)-1] += "; of the committed, " + n.String()
 	}
 	title := fmt.Sprint("rollout ", id)

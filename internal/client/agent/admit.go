@@ -16,6 +16,7 @@ type admission struct {
 	// candidate is the head, unless that is the wanted version and at hand, or an older candidate may finish first.
 	candidate candidate
 	checking  ledgerlock.Hash // The check runs on this version, unless it is zero.
+	timing    ledgerlock.Hash // So does --when.
 	skipped   int             // So many candidates in a row have been dropped once their checks had begun.
 	// released means that the report no longer says that the file is held. An earlier process may have said so.
 	released bool
@@ -26,6 +27,8 @@ type candidate struct {
 	terms   terms
 	stage   stage
 	checked bool
+	// delayed means that --when has last said not now.
+	delayed bool
 	// vetted means that the cluster has been asked whether the next version has reverted this one.
 	vetted bool
 	// former is what the file holds before its first version, once that has been read.
@@ -43,6 +46,7 @@ const (
 	waiting                  // It waits for its turn, and returns here whenever it loses that.
 	checking
 	preparing  // The version to go back to must be at hand, and known not to be lost.
+	scheduling // --when must say now.
 	connecting // A new connection must work now, so that the version can be blamed if none works later.
 	announcing // The report must say that it is tried, since the agent may be unable to report anything later.
 	vetting
@@ -77,7 +81,7 @@ func (e offered) happen(m *machine) {
 	if c.Version > 0 && c.Hash == a.head.Hash {
 		return
 	}
-	if c.checked || c.Version > 0 && a.checking == c.Hash {
+	if !c.delayed && (c.checked || c.Version > 0 && a.checking == c.Hash) {
 		if a.skipped >= maxSkips && !e.deleted && (w == nil || w.Contents != e.Contents) {
 			return
 		}
@@ -88,16 +92,18 @@ func (e offered) happen(m *machine) {
 
 func (m *machine) dropCandidate() {
 	m.admission.candidate = candidate{}
-	m.resetPause(admissionPause, questionPause)
+	m.resetPause(admissionPause, questionPause, windowPause)
 }
 
 // hasTurn reports whether the candidate may go on towards the file.
 func (s *state) hasTurn() bool {
 	c, k := &s.admission.candidate, &s.keeper
 	switch known := s.find(c.Hash); {
-	case c.Version == 0 || c.stage < waiting || k.held || s.running[admissionPause] || s.refuses():
+	case c.Version == 0 || c.stage < waiting || k.held || s.running[admissionPause] || s.running[windowPause] || s.refuses():
 		return false
 	case known != nil && known.Status == rejected && (known.Setback.Step != stepConfirm || known.Setback.Pause > 0):
+		return false
+	case s.repeatsWanted() && !s.isSettled():
 		return false
 	case s.judges(), k.owesHook && s.failures[writePause] == 0 && s.failures[hookPause] == 0:
 		return false
@@ -115,10 +121,10 @@ func (s *state) refuses() bool {
 	return step != ""
 }
 
-// admits reports whether a candidate is on its way into the file, and has met no failure. It comes before the wanted version's hook.
+// admits reports whether a candidate is on its way into the file, and has met no failure or delay. It comes before the wanted version's hook.
 func (s *state) admits() bool {
 	c := &s.admission.candidate
-	if c.Version == 0 || c.stage == heldBack || s.failures[admissionPause] > 0 || s.failures[questionPause] > 0 {
+	if c.Version == 0 || c.stage == heldBack || c.delayed || s.failures[admissionPause] > 0 || s.failures[questionPause] > 0 {
 		return false
 	}
 	return c.stage < waiting && !s.keeper.owesHook || s.hasTurn()
@@ -160,7 +166,7 @@ func (m *machine) passesStage() bool {
 	case waiting:
 		return m.hasTurn() && (a.released || !m.reporter)
 	case checking:
-		if m.runsAlready() {
+		if m.repeatsWanted() {
 			m.passAsItIs()
 			return false
 		}
@@ -169,6 +175,8 @@ func (m *machine) passesStage() bool {
 	case preparing:
 		e := m.lastGood()
 		return e == nil || !m.canFail() || m.has(e) && !e.Doubted
+	case scheduling:
+		return !m.schedules || m.undoesLastChange(c.Contents)
 	case connecting:
 		return m.within == 0
 	case announcing:
@@ -279,6 +287,7 @@ func (m *machine) recordNext() {
 		m.Versions = slices.Insert(m.Versions, 0, c.former)
 	}
 	m.Next = entry{version: c.version, Contents: c.Contents, Status: onTrial, Within: m.within, Rank: c.terms.grant.Rank, Final: c.terms.grant.Final}
+	m.Next.Reverts = m.isRevert(c.Contents)
 	if earlier := m.find(c.Hash); earlier != nil {
 		m.Next.Setback = earlier.Setback
 	}

@@ -5,7 +5,7 @@
 //
 // The file may be a directory, which only the driver knows (tree.go).
 //
-// A new version must first be admitted (admit.go), and may need an approval (trust.go).
+// A new version must first be admitted (admit.go), and may need an approval (trust.go) and a time (window.go).
 // A change then takes four steps, and the power may fail between any two (keep.go):
 //
 //  1. The record names the new version (record.go).
@@ -51,9 +51,9 @@ type Config struct {
 	// Patience is how long the agent may be unable to follow the object before it exits. It is 0 for ever.
 	Patience time.Duration
 
-	Check, Hook string        // These are shell commands. An empty one is not run.
-	HookTimeout time.Duration // This limits the check too.
-	HookOutput  io.Writer     // A write to this must not wait, or the hook waits too.
+	Check, When, Hook string        // These are shell commands. An empty one is not run.
+	HookTimeout       time.Duration // This limits the other commands too.
+	HookOutput        io.Writer     // A write to this must not wait, or the hook waits too.
 	// ConfirmWithin is how soon after the hook a new connection must reach the cluster, for a new version to stay. It is 0 for no such test.
 	ConfirmWithin time.Duration
 	// Report is the object to commit each version's outcome to. It is empty for none.
@@ -83,7 +83,7 @@ type Version struct {
 // It ends sooner only for a mistake at the start, or once its patience has run out.
 // It reaps every child of the process.
 func Run(ctx context.Context, c Config) (err error) {
-	d := &driver{Config: c, checkRunner: new(runner), hookRunner: new(runner)}
+	d := &driver{Config: c, checkRunner: new(runner), whenRunner: new(runner), hookRunner: new(runner)}
 	if err := errors.Join(checkSystem(), c.checkReport()); err != nil {
 		return err
 	}

@@ -82,7 +82,7 @@ func (r *runner) run(cmd command, output io.Writer, timeout time.Duration, start
 	case status.Signaled():
 		return fmt.Errorf("signal: %s", status.Signal())
 	}
-	return fmt.Errorf("exit status %d", status.ExitStatus())
+	return exitStatus(status.ExitStatus())
 }
 
 // shell returns the command for a script, whose arguments start with $0.

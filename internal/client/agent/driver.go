@@ -32,11 +32,11 @@ type driver struct {
 	headers     map[ledgerlock.Hash][]byte // These are keyed by their versions' hashes.
 	savedHeader ledgerlock.Hash
 
-	target                  target
-	claim                   claim
-	records                 *records
-	checkRunner, hookRunner commands
-	mayMount                bool
+	target                              target
+	claim                               claim
+	records                             *records
+	checkRunner, whenRunner, hookRunner commands
+	mayMount                            bool
 
 	source   source
 	reporter *reporter
@@ -86,7 +86,7 @@ func (d *driver) open() (*started, error) {
 	if !sum.IsZero() {
 		d.contents[sum] = found
 	}
-	d.state.settings = settings{path: d.File, checks: d.Check != "", hooks: d.Hook != "", reporter: d.Report != "", within: d.ConfirmWithin}
+	d.state.settings = settings{path: d.File, checks: d.Check != "", schedules: d.When != "", hooks: d.Hook != "", reporter: d.Report != "", within: d.ConfirmWithin}
 	if d.Roots != nil {
 		d.state.roots = d.Roots.Hash
 	}
@@ -226,6 +226,8 @@ func (d *driver) perform(ctx context.Context, a action) event {
 		return d.write(ctx, a)
 	case runCheck:
 		return checkEnded{d.runCheck(ctx, a.entry)}
+	case runWhen:
+		return whenEnded{d.runCommand(ctx, d.whenRunner, command{Cmd: shell(d.When)}, Version{d.Object, d.File, a.entry.version})}
 	case runHook:
 		return d.runHook(ctx, a.entry)
 	case tidy:

@@ -17,7 +17,7 @@ import (
 // maxTail is how much of the end of a failed command's output goes into the report.
 const maxTail = 1 << 10
 
-// command is a check or a hook.
+// command is a check, a --when or a hook.
 type command struct {
 	*exec.Cmd
 	// It sees the directory mountFrom in the place of mountAt, unless they are empty.
@@ -36,7 +36,7 @@ type commands interface {
 	run(cmd command, output io.Writer, timeout time.Duration, started, meanwhile func()) error
 }
 
-// runner runs the check or the hook, one run at a time.
+// runner runs one of those, one run at a time.
 type runner struct {
 	survivor int // This is the process ID of the last run, if it could not be killed. No other run starts until it has ended.
 }
@@ -46,6 +46,13 @@ type commandError struct {
 	error
 	output string
 }
+
+func (e commandError) Unwrap() error { return e.error }
+
+// exitStatus is the failure of a command that has ended by itself.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 
 // describe is an error's text for the report.
 func describe(err error) string {

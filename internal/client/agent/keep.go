@@ -133,7 +133,9 @@ func (m *machine) beginHold() {
 
 func (s *state) mayAct() bool { return !s.keeper.held && !s.keeper.blind }
 
-func (s *state) runsCommand() bool { return s.keeper.run != idle || !s.admission.checking.IsZero() }
+func (s *state) runsCommand() bool {
+	return s.keeper.run != idle || !s.admission.checking.IsZero() || !s.admission.timing.IsZero()
+}
 
 func (s *state) writeIsDue() bool {
 	k := &s.keeper

@@ -48,10 +48,10 @@ type machine struct {
 
 // settings is what the decisions need of a Config.
 type settings struct {
-	path                    string // This is only for messages.
-	checks, hooks, reporter bool
-	within                  time.Duration
-	roots                   ledgerlock.Hash // This is zero for none.
+	path                               string // This is only for messages.
+	checks, schedules, hooks, reporter bool
+	within                             time.Duration
+	roots                              ledgerlock.Hash // This is zero for none.
 }
 
 // state is the record, and what only this process knows.
@@ -115,8 +115,9 @@ type (
 		entry   entry
 		install bool
 	}
-	// runCheck and runHook start nothing if the file is held. They end with checkEnded and hookEnded.
+	// These three start nothing if the file is held. They end with checkEnded, whenEnded and hookEnded.
 	runCheck struct{ entry entry }
+	runWhen  struct{ entry entry }
 	runHook  struct{ entry entry }
 	// tidy removes the copies that are no longer needed, and removeRetry the request for another try. They end with cleaned.
 	tidy        struct{ copies []ledgerlock.Hash }
@@ -230,6 +231,9 @@ func (m *machine) act() {
 	case m.checkIsDue():
 		m.admission.checking = m.admission.candidate.Hash
 		m.do(runCheck{m.admission.candidate.entry})
+	case m.whenIsDue():
+		m.admission.timing = m.admission.candidate.Hash
+		m.do(runWhen{m.admission.candidate.entry})
 	case !m.mayAct() || m.mustSave && m.wanted() != nil || m.running[cleanPause]:
 	case k.retryTaken:
 		m.do(removeRetry{})
@@ -294,6 +298,7 @@ const (
 	hookPause
 	savePause
 	cleanPause
+	windowPause
 	firstHead // A cluster that is in reach has named the head when this ends.
 	rejection // This counts down the pauses of rejected versions.
 	timers

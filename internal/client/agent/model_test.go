@@ -55,7 +55,7 @@ func is(sum ledgerlock.Hash, k kind) bool { return strings.Contains(texts[sum], 
 var factorySum, editSum = sumOf(fine, 98), sumOf(fine, 99)
 
 // faults counts what may still happen.
-type faults struct{ commits, crashes, edits, holds, outages, fullDisks, losses, restores, retries int8 }
+type faults struct{ commits, crashes, edits, holds, outages, fullDisks, losses, restores, retries, closings int8 }
 
 // world is a state of the search.
 type world struct {
@@ -83,6 +83,12 @@ type facts struct {
 	epoch, told uint32
 	offered     ledgerlock.Hash
 	outage      bool
+
+	// closed means that --when says not now. cleared is the version for which it last said now, until an install or a crash.
+	closed  bool
+	cleared ledgerlock.Hash
+	// passed has the contents of the last version to be reported as applied, and the other contents before those.
+	passed [2]ledgerlock.Hash
 
 	// The checks go by the rest, and never by the agent's record. Versions are indexed by the order of their commits.
 	written           version // The agent last gave the file this.
@@ -218,9 +224,13 @@ func (w *world) check(r report) {
 			require(o.Repaired == "" || w.drifted || o.Repaired == texts[editSum]+"." || o.Repaired == ".", "going back is not reported as a repair")
 			require(o.Repaired != "" || !w.isDir || !w.drifted, "a repair is reported")
 			require(w.hooked, "an applied version's hook has succeeded since the file was written")
+			if w.agent.schedules && w.writtenSum != w.passed[0] {
+				w.passed = [2]ledgerlock.Hash{w.writtenSum, w.passed[0]}
+			}
 			w.applied, w.rolledBack[i] = version{Head: ledgerlock.Head{Version: o.Version, Hash: o.Hash}, Epoch: o.Epoch}, ""
 		}
 		require(w.rolledBack[i] == "" || o.Status == fleet.Failed || o.Status == fleet.Released, "a rejected version stays failed until it passes")
+		require(o.Status != fleet.Scheduled || w.written.Hash != o.Hash, "no version is scheduled once it is in the file")
 		require(o.Status != fleet.Held || w.agent.within == 0 || w.proven[i] || w.forgot || w.written.Hash != o.Hash, "a hold excuses no unfinished trial")
 		if o.RolledBack {
 			w.rolledBack[i] = o.Step
@@ -254,6 +264,11 @@ func (w *world) perform() event {
 		require(!is(a.entry.Contents, unfit), "no command sees what the agent must refuse")
 		if w.agent.hasRoots() {
 			w.checkApproved(a.entry, true)
+		}
+		w.inCommand = true
+	case runWhen:
+		if refusal != nil {
+			return whenEnded{refusal}
 		}
 		w.inCommand = true
 	case runHook:
@@ -310,6 +325,8 @@ func (w *world) write(a writeFile) fileWritten {
 	require(!is(e.Contents, invalid) || !w.agent.checks, "only what has passed the check is written")
 	if w.agent.hasRoots() {
 		w.checkApproved(e, a.install)
+	}
+	if w.agent.hasRoots() || w.agent.schedules {
 		runsWithIt := w.file == e.Contents && w.writtenSum == e.Contents && w.hooked && w.reported[indexOf(w.written)] == fleet.Applied
 		require(!a.install || !runsWithIt || w.forgot || w.wasEdited, "a replay runs no hook")
 	}
@@ -324,7 +341,8 @@ func (w *world) write(a writeFile) fileWritten {
 		require(w.inChain(e.Head) || w.told < w.epoch, "no version is installed once its loss is known")
 		require(w.rolledBack[i] != stepHook || w.epoch > 1, "a version whose hook has failed is tried again only on request")
 		require(w.agent.within == 0 || w.reported[i] == fleet.Confirming || w.reported[i] == fleet.Failed, "a trial of the link is reported before it begins")
-		w.wasCutOff = false
+		require(!w.agent.schedules || w.cleared == e.Hash || slices.Contains(w.passed[:], e.Contents), "only a revert is installed outside its window")
+		w.wasCutOff, w.cleared = false, ledgerlock.Hash{}
 	} else if e.Head != w.written.Head && !w.forgot {
 		require(e.Version == 0 || w.proven[i], "the agent goes back only to a version that has passed")
 	}
@@ -345,6 +363,11 @@ func (w *world) endCommand() {
 	if checking := w.agent.admission.checking; !checking.IsZero() {
 		c := w.agent.admission.candidate
 		w.tell(checkEnded{map[bool]error{true: errExit}[c.Hash == checking && is(c.Contents, invalid)]})
+		return
+	}
+	if timing := w.agent.admission.timing; !timing.IsZero() {
+		w.cleared = map[bool]ledgerlock.Hash{false: timing}[w.closed]
+		w.tell(whenEnded{map[bool]error{true: notNow}[w.closed]})
 		return
 	}
 	e := hookEnded{look: w.look(), sameFile: !w.fileReplaced}
@@ -400,6 +423,7 @@ func (w *world) follow(really bool) bool {
 func (w *world) crash(reboots bool) {
 	w.agent, w.pending, w.isUp, w.inCommand, w.fileReplaced = state{settings: w.agent.settings}, nil, false, false, false
 	w.offered, w.told, w.drifted, w.sawSecond = ledgerlock.Hash{}, 0, false, false
+	w.cleared = ledgerlock.Hash{}
 	if reboots {
 		w.load(w.file)
 	}

@@ -95,6 +95,8 @@ func (s *state) ofRejected() (none fleet.Outcome) {
 	switch {
 	case e == nil:
 		return none
+	case e.Setback.Blames == 0 && e.Hash == s.admission.candidate.Hash && s.admission.candidate.delayed && !s.keeper.held:
+		return outcome(e.version, fleet.Scheduled)
 	case e.Setback.Verdict != blamed && e.Setback.Blames == 0 && !s.keeper.held:
 		return s.confirming(e, "no new connection reached the cluster, so the agent has gone back, and may try this version again")
 	case e.Setback.Verdict != blamed && e.Setback.Blames == 0:
@@ -120,6 +122,8 @@ func (s *state) ofCandidate() (none fleet.Outcome) {
 		return failure(c.version, step, fleet.Clip(fmt.Sprintf("%s was not installed: %s", c.name(), why)))
 	case s.keeper.held && (w == nil || c.isAfter(w.version)):
 		return outcome(c.version, fleet.Held)
+	case c.delayed:
+		return outcome(c.version, fleet.Scheduled)
 	case c.stage >= announcing && s.within > 0:
 		return s.confirming(&c.entry, "")
 	}

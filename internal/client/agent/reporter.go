@@ -207,7 +207,7 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 }
 
 // gravity orders the statuses, from the best to the worst.
-var gravity = []fleet.State{fleet.Applied, fleet.Confirming, fleet.Held, fleet.Failed}
+var gravity = []fleet.State{fleet.Applied, fleet.Scheduled, fleet.Confirming, fleet.Held, fleet.Failed}
 
 // restateWorse owes again whatever the report makes look better than it is here. That is a clone's doing, which may have left since.
 // Only what is worse is stated again, so two agents don't take turns for ever.

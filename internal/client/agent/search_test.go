@@ -60,6 +60,11 @@ func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
 		{name: "approvals and the link", faults: faults{commits: 2}, kinds: []kind{final, cutting, forged, honestUndo}, applied: 1, roots: true, confirms: true},
 		{name: "approvals and holds", faults: faults{commits: 1, holds: 1, edits: 1}, kinds: []kind{forged, sameAgain}, applied: 1, roots: true},
 		{name: "false fetches", faults: faults{commits: 1, crashes: 1, edits: 1, restores: 1}, kinds: []kind{forged, failing}, applied: 2, roots: true, liesInFetches: true},
+		{name: "windows", faults: faults{commits: 2, closings: 2}, kinds: []kind{fine, invalid, failing, reverted}, applied: 1},
+		{name: "windows and reverts", faults: faults{commits: 2, crashes: 1, closings: 1}, kinds: []kind{fine, reverted}, applied: 2},
+		{name: "windows and the link", faults: faults{commits: 1, crashes: 1, outages: 1, closings: 1}, kinds: []kind{fine, cutting}, applied: 1, confirms: true},
+		{name: "windows and holds", faults: faults{commits: 1, holds: 1, edits: 1, closings: 1}, kinds: hook, applied: 1},
+		{name: "windows and approvals", faults: faults{commits: 2, closings: 1}, kinds: []kind{stolen, newPolicy, forged, honestUndo}, applied: 2, roots: true},
 	}
 	if *wide {
 		for _, b := range all {
@@ -122,7 +127,7 @@ func (s *search) take(w *world, m move) *world {
 
 func (s *search) begin() *world {
 	w := &world{facts: facts{epoch: 1, isDir: s.isDir}}
-	w.agent.settings = settings{hooks: true, reporter: true, checks: slices.Contains(s.kinds, invalid)}
+	w.agent.settings = settings{hooks: true, reporter: true, checks: slices.Contains(s.kinds, invalid), schedules: s.closings > 0}
 	if s.confirms {
 		w.agent.within = time.Minute
 	}
@@ -191,7 +196,7 @@ func (s *search) visit(first *world) {
 	current = nil
 }
 
-// settle ends the faults, and makes the agent's moves, in an order that favours none, until the appliance is at rest.
+// settle ends the faults, but leaves the window as it is, and makes the agent's moves, in an order that favours none, until the appliance is at rest.
 func (s *search) settle(w *world) {
 	const maxMoves = 2000
 	w = s.take(w, move{"the faults end", func(w *world) { w.held, w.isFull, w.outage, w.left = false, false, false, faults{} }})
@@ -225,6 +230,9 @@ func (s *search) isAtRest(w *world) bool {
 	case !w.file.IsZero() && !is(w.file, fine):
 		// An old record, or a liar, may leave nothing to go back to.
 		return (w.forgot || w.agent.hasRoots() && (w.epoch > 1 || w.liesInFetches)) && (reported == fleet.Failed && w.written.Head == head.Head || w.keepsLost)
+	case w.closed && (reported == fleet.Scheduled || w.rolledBack[indexOf(head.version)] == stepConfirm): // The file is kept meanwhile, and a revert does not wait.
+		isRevert := head.Contents == w.passed[0] || head.Contents == w.passed[1] && indexOf(w.applied) <= s.applied
+		return w.hooked && w.file == w.writtenSum && !isRevert
 	case w.keepsLost && head.Epoch < w.epoch:
 		return true
 	}
@@ -266,7 +274,7 @@ func agentsMoves(w *world) (moves []move) {
 }
 
 var timerNames = [timers]string{"end the admission's pause", "end the question's pause", "end the write's pause", "end the hook's pause",
-	"end the save's pause", "end the cleaning's pause", "stop waiting for the head", "end the rejection"}
+	"end the save's pause", "end the cleaning's pause", "end the window's pause", "stop waiting for the head", "end the rejection"}
 
 // moves adds the faults. All but crashes may also come between an action's decision and its effect, or while no agent runs.
 func (s *search) moves(w *world) []move {
@@ -287,14 +295,14 @@ func (s *search) moves(w *world) []move {
 	add(is(w.loaded, lateCut) && !w.isLate && w.pending == nil, "the link fails late", func(w *world) { w.isLate = true })
 	add(w.left.edits > 0, "edit", func(w *world) {
 		w.left.edits--
-		w.file, w.fileReplaced, w.wasEdited = editSum, true, w.agent.hasRoots()
+		w.file, w.fileReplaced, w.wasEdited = editSum, true, w.agent.hasRoots() || w.agent.schedules
 		if w.held { // The technician has repaired the appliance.
 			w.load(editSum)
 		}
 	})
 	add(w.left.edits > 0 && !w.file.IsZero(), "remove the file", func(w *world) {
 		w.left.edits--
-		w.file, w.fileReplaced, w.wasEdited = ledgerlock.Hash{}, true, w.agent.hasRoots()
+		w.file, w.fileReplaced, w.wasEdited = ledgerlock.Hash{}, true, w.agent.hasRoots() || w.agent.schedules
 	})
 	add(w.left.holds > 0 && !w.held, "hold", func(w *world) {
 		w.left.holds--
@@ -313,6 +321,8 @@ func (s *search) moves(w *world) []move {
 		w.epoch, w.length = w.epoch+1, 1
 		clear(w.chain[1:])
 	})
+	add(w.left.closings > 0 && !w.closed && w.pending == nil, "close the window", func(w *world) { w.left.closings--; w.closed = true })
+	add(w.closed && w.pending == nil, "open the window", func(w *world) { w.closed = false })
 	add(w.left.retries > 0 && w.pending == nil, "retry", func(w *world) { w.left.retries--; w.retry = true })
 	for name, old := range []record{{}, s.oldRecord} {
 		add(w.left.restores > 0 && !w.isUp && !w.hasMirror, fmt.Sprint("restore the record of version ", name), func(w *world) {

@@ -40,6 +40,7 @@ type site struct {
 	isDir         bool // Each version is then a bundle, whose files all have its text.
 	confirmWithin time.Duration
 	checkTakes    time.Duration // This is 0 for no check.
+	when          func() error  // This is nil for no --when.
 	log           []string      // This tells what happened, for a failure's message.
 
 	moments   int
@@ -189,6 +190,9 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 		},
 	}}
 	a.IsDir, a.target.isDir = s.isDir, s.isDir
+	if s.when != nil {
+		a.When, a.whenRunner = "when", whenOf{s}
+	}
 	if s.checkTakes > 0 {
 		a.Check = "check"
 	}

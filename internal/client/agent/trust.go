@@ -41,12 +41,17 @@ func (r *record) raiseFloor() {
 	r.remove(func(e entry) bool { return (e.Status == good || e.Status == lost) && e.Rank.Below(r.Trust.Floor) })
 }
 
-// runsAlready reports whether the candidate can pass as it is, since the appliance runs with its contents.
-// So a replay can't restart a fleet. An agent without roots runs its hook for every version.
-func (s *state) runsAlready() bool {
-	w, k := s.wanted(), &s.keeper
-	return s.hasRoots() && w != nil && w.Status != onTrial && w.Contents == s.admission.candidate.Contents &&
-		s.Done && k.placed && k.failure == "" && s.mayAct() && !s.runsCommand()
+// repeatsWanted reports whether the candidate has the wanted version's contents, and is to pass as it is once that one has.
+// So a replay can't restart a fleet, and the revert of a change that was only scheduled reloads nothing outside its window.
+// An agent with neither roots nor --when runs its hook for every version.
+func (s *state) repeatsWanted() bool {
+	w := s.wanted()
+	return (s.hasRoots() || s.schedules) && w != nil && w.Contents == s.admission.candidate.Contents && s.keeper.failure == ""
+}
+
+// isSettled reports whether the appliance runs with a version that has passed.
+func (s *state) isSettled() bool {
+	return s.trial() == nil && s.Done && s.keeper.placed && s.mayAct() && !s.runsCommand()
 }
 
 func (m *machine) passAsItIs() {

@@ -57,6 +57,8 @@ type entry struct {
 	// Within was ConfirmWithin when the version's trial began. It is 0 once the version is good.
 	Within  time.Duration `json:"confirm_within_ns,omitzero"`
 	Setback setback       `json:"setback,omitzero"`
+	// Reverts means that it put back the contents from before a change. Only an agent with --when sets it.
+	Reverts bool `json:"reverts,omitzero"`
 	// Rank and Final are those of its approval, if the agent has roots.
 	Rank  approval.Rank `json:"rank,omitzero"`
 	Final bool          `json:"final,omitzero"`
@@ -87,7 +89,7 @@ const (
 
 // The steps at which a version can fail have these names in the report.
 const (
-	stepUnpack, stepApproval                    = "unpack", "approval"
+	stepUnpack, stepApproval, stepWhen          = "unpack", "approval", "when"
 	stepCheck, stepWrite, stepHook, stepConfirm = "check", "write", "hook", "confirm"
 )
 

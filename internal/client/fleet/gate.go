@@ -45,6 +45,8 @@ type gate struct {
 type standing struct {
 	// The objects that count against the limit have failed, owe a report, or have no verdict that can be had.
 	failed, awaited, unjudged int
+	// scheduled counts the appliances that are online, and wait for their windows. No wave passes before they have reported.
+	scheduled int
 	// trial is the longest that any of the awaited appliances has announced.
 	trial time.Duration
 	// own counts the commits on the run's own objects.
@@ -73,6 +75,8 @@ func (s *standing) add(status Status, wave int, own bool) {
 		s.failed++
 	case status.Report == Applied:
 		in.applied++
+	case status.Report == Scheduled && !status.deleted:
+		s.scheduled++
 	case status.isAwaited():
 		s.awaited, in.awaited = s.awaited+1, in.awaited+1
 		s.trial = max(s.trial, status.trial)
@@ -105,6 +109,8 @@ func (g gate) decide(s standing) decision {
 		return stopUnjudged
 	case !g.isDue(s):
 		return fillWave
+	case s.scheduled > 0:
+		return awaitReports
 	case unproven && s.last.awaited > 0:
 		return stopSilent
 	case unproven:

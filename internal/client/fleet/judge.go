@@ -24,7 +24,7 @@ type Status struct {
 	MayHoldChange bool `json:"may_hold_change,omitzero"`
 	// Cause is why the state is unknown.
 	Cause error `json:"-"`
-	// Report is what the object's appliance says of that version: Applied, Failed, Held, Off or Silent. Only Show and waves set it.
+	// Report is what the object's appliance says of that version: Applied, Failed, Scheduled, Held, Off or Silent. Only Show and waves set it.
 	Report State `json:"report,omitzero"`
 	// ReportObject is where it says so, and Error why it failed. That is the appliance's own text.
 	ReportObject string `json:"report_object,omitzero"`

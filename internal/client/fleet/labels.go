@@ -14,7 +14,7 @@ const (
 
 // StateLabels and ContactLabels are the words by which appliances are counted and chosen, in the order in which they are shown.
 var (
-	StateLabels   = []State{Current, Behind, Failed, RolledBack, Held, Confirming, Waiting, Unreported, Unknown}
+	StateLabels   = []State{Current, Behind, Failed, RolledBack, Held, Scheduled, Confirming, Waiting, Unreported, Unknown}
 	ContactLabels = []State{Online, Off, ContactUnknown, Cloned}
 )
 

@@ -43,13 +43,15 @@ const (
 	// Held means that a technician holds the file. It is reported for the newest version that the agent knows.
 	// It replaces no failure, so that holding a failed appliance does not let its rollout go on. The report's JSON then says "held", and keeps the failed step.
 	Held State = "held"
+	// Scheduled means that the version has passed its check, and waits for the agent's --when. It may stay until the hook has ended.
+	Scheduled State = "scheduled"
 	// Released is never stored. It is news only to a report that says Held, where it becomes Confirming.
 	Released State = "released"
 )
 
 // Outcome is what an agent has made of one version.
 type Outcome struct {
-	// Status is Applied, Failed, Confirming or Held. The previous release counts the last two as Silent.
+	// Status is Applied, Failed, Confirming, Held or Scheduled. Release 0.5 counts the last as Silent.
 	Status  State         `json:"status"`
 	Version proof.Version `json:"version"`
 	ID      proof.ID      `json:"id"`
@@ -59,7 +61,7 @@ type Outcome struct {
 	// ConfirmWithin is the agent's --confirm-within, in seconds, if the status is Confirming. Without faults, the trial ends so long
 	// after the hook. Agents of release 0.5 give none, and say Applied about 5 s after the hook, while they may still go back.
 	ConfirmWithin int `json:"confirm_within_s,omitzero"`
-	// Step is the one that failed: unpack, approval, check, write, hook or confirm. Error says why, or what delays a version that is Confirming.
+	// Step is the one that failed: unpack, approval, check, when, write, hook or confirm. Error says why, or what delays a version that is Confirming.
 	Step  string `json:"step,omitzero"`
 	Error string `json:"error,omitzero"`
 	// Repaired says how a directory had been changed when the agent last put this version back, if the status is Applied.

@@ -70,8 +70,8 @@ func (t *tally) interpretGenuine(ctx context.Context, s source, outcomes []Outco
 			return foreignReading(last.Author), nil
 		}
 	}
-	// A later version may have overtaken one that was never confirmed, or whose hold has ended.
-	if overtaken := o.Status == Confirming && o != newest || o.Status == Held && newest.Status != Held; o.Status != "" && !overtaken {
+	// A later version may have overtaken one that was never installed or confirmed, or whose hold has ended.
+	if overtaken := (o.Status == Confirming || o.Status == Scheduled) && o != newest || o.Status == Held && newest.Status != Held; o.Status != "" && !overtaken {
 		return reading{status: State(Clip(string(o.Status))), failure: Clip(o.Error), rolledBack: o.RolledBack && o.Status == Failed, trial: o.trial()}, nil
 	}
 	for _, later := range outcomes { // The newest may be of versions that a loss has taken.

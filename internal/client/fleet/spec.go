@@ -48,7 +48,7 @@ type Counts struct {
 	Aborted                                                             bool
 	Planned, Asked, Reports, Deleted, NoContents, Halted                int
 	Wave, Waves, MaxFailed, Applied, Failed, Silent                     int
-	Off, Held, RolledBack                                               int
+	Off, Held, Scheduled, RolledBack                                    int
 	Waiting, Watching                                                   bool
 	Watch, Watched                                                      time.Duration
 	Stopped                                                             Stop

@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// An appliance's state is one of these, or what it has reported on the head: Failed, Held or Confirming. It may also be Unknown.
+// An appliance's state is one of these, or what it has reported on the head: Failed, Held, Scheduled or Confirming. It may also be Unknown.
 const (
 	Current    State = "current"
 	Behind     State = "behind"
@@ -191,7 +191,7 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 		for ; next < len(agents) && agents[next].wanted == &heads[i]; next++ {
 			if row := rows[next]; row.State != "" {
 				row.Contact, row.Cloned, found = contacts[next], contacts[next].Clones != nil, true
-				if row.owesReport && (row.State == Current || row.State == Held) {
+				if row.owesReport && (row.State == Current || row.State == Held || row.State == Scheduled) {
 					row.State, row.Error = Unknown, "its agent has news that it can't commit to its report, as over a quota"
 				}
 				each(head.qualify(row))
@@ -240,7 +240,7 @@ func (c Contact) vouchesFor(report reportHeads) bool {
 
 // mayBeInstalled reports whether the outcome's version may have reached the file, and stayed there.
 func (o Outcome) mayBeInstalled() bool {
-	return !o.RolledBack && !slices.Contains([]string{"unpack", "approval", "check"}, o.Step)
+	return !o.RolledBack && !slices.Contains([]string{"unpack", "approval", "check", "when"}, o.Step)
 }
 
 // describeAgent leaves the State empty if there is no such agent, as when the report's marker is not from a reader of the object.
@@ -288,7 +288,7 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 		row.State, row.Error = Unknown, mayRunLost
 	case outcomes[onHead].Status == Applied:
 		row.State, row.Repaired = Current, Clip(outcomes[onHead].Repaired)
-	case slices.Contains([]State{Failed, Held, Confirming}, outcomes[onHead].Status):
+	case slices.Contains([]State{Failed, Held, Scheduled, Confirming}, outcomes[onHead].Status):
 		row.State, row.RolledBack, row.Error = outcomes[onHead].Status, outcomes[onHead].RolledBack, Clip(outcomes[onHead].Error)
 	default:
 		row.State, row.Error = Unknown, "this release does not know the status in the report"

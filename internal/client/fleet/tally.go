@@ -22,6 +22,8 @@ const (
 	MaybeOff Silence = "maybe_off"
 	// AfterHold means that its agent was held, and is out of touch now. It may have been released, and have taken the change.
 	AfterHold Silence = "after_hold"
+	// AfterScheduling means that its agent was waiting for its window, and is out of touch now. It may have taken the change.
+	AfterScheduling Silence = "after_scheduling"
 	// SharedReport means that clones keep its report, so that one's success may hide another's failure.
 	SharedReport Silence = "cloned"
 	// Unreadable means that its report can't be read, that its agent can't write its news there, or that a loss may have taken some.
@@ -111,6 +113,7 @@ const (
 	agentApplied
 	agentOff
 	agentHeld
+	agentScheduled
 	agentAwaited
 	agentFailed
 )
@@ -175,21 +178,25 @@ func (t *tally) statusOf(listed reportIndex, c commit) Status {
 
 // weigh tells what one agent has made of the version. Its own report stands over the record that it was off.
 func weigh(said reading, absent absence, contact contactState) (weight, State, Silence) {
-	switch {
+	switch isExcuse := said.status == Held || said.status == Scheduled || said.status == Applied; {
 	case said.status == Failed:
 		return agentFailed, Failed, ""
 	case said.foreign:
 		return agentAwaited, Silent, ForeignReport
 	case said.unreadable:
 		return agentAwaited, Silent, Unreadable
-	case contact == contactOwing && (said.status == Held || said.status == Applied):
+	case contact == contactOwing && isExcuse:
 		return agentAwaited, Silent, Unreadable
-	case contact == contactShared && (said.status == Held || said.status == Applied):
+	case contact == contactShared && isExcuse:
 		return agentAwaited, Silent, SharedReport
 	case said.status == Held && contact == contactOnline:
 		return agentHeld, Held, ""
 	case said.status == Held:
 		return agentAwaited, Silent, AfterHold
+	case said.status == Scheduled && contact == contactOnline:
+		return agentScheduled, Scheduled, ""
+	case said.status == Scheduled:
+		return agentAwaited, Silent, AfterScheduling
 	case said.status == Confirming:
 		return agentAwaited, Silent, Unconfirmed
 	case said.status == Applied && absent == lostInWatch:

@@ -143,7 +143,7 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 	var unvouched []source
 	agents := t.agentsWith(listed, commits, func(s source) bool {
 		status := s.said().status
-		return s.absence != inTouch || status == Held || status == Applied && (everyAgent || s.contact == contactShared || s.contact == contactOwing)
+		return s.absence != inTouch || status == Held || status == Scheduled || status == Applied && (everyAgent || s.contact == contactShared || s.contact == contactOwing)
 	})
 	err := t.eachContact(ctx, agents, func(agent reportOn, c Contact) {
 		key := agent.key()

@@ -182,6 +182,7 @@ func (w *waves) await(ctx context.Context, full bool) error {
 	c := &w.counts
 	defer func() { c.Waiting = false }()
 	var heard time.Duration
+	scheduled := 0
 	for most, commits, counted := math.MinInt, 0, false; ; counted = true {
 		c.Wave, c.Waiting = w.waveOf(w.reached())+1, len(w.committed) > 0
 		if err := w.countForGate(ctx, full, counted); err != nil {
@@ -191,6 +192,9 @@ func (w *waves) await(ctx context.Context, full bool) error {
 		now := w.Runtime.Elapsed()
 		if news := len(w.committed) - w.standing.awaited - 2*c.Off; news > most || len(w.committed) > commits {
 			heard, most, commits = now, news, len(w.committed)
+		}
+		if scheduled != w.standing.scheduled { // An appliance that restarts in its window gets the whole patience, however late that is.
+			heard, scheduled = now, w.standing.scheduled
 		}
 		switch d := w.gate(w.standing.waitsAfter(now-w.countTook-heard, w.IdleTimeout)).decide(w.standing); {
 		case d == awaitReports:
@@ -217,6 +221,9 @@ func (w *waves) await(ctx context.Context, full bool) error {
 func (w *waves) countForGate(ctx context.Context, full, counted bool) error {
 	if full {
 		return w.recount(ctx, w.plan.targets(), true)
+	}
+	if w.standing.scheduled > 0 && w.standing.awaited == 0 { // That may last for hours, and each count asks about each such agent.
+		return w.countAfter(ctx, max(watchPoll, 4*w.countTook))
 	}
 	if err := w.pauseForReports(ctx, counted); err != nil {
 		return err
@@ -318,6 +325,7 @@ func (w *waves) count(ctx context.Context, everyAgent bool) error {
 		}
 	}
 	c.Applied, c.Failed, c.Silent, c.Off, c.Held = byReport[Applied], byReport[Failed], byReport[Silent], byReport[Off], byReport[Held]
+	c.Scheduled = byReport[Scheduled]
 	w.countTook = w.Runtime.Elapsed() - began
 	w.progress(0)
 	return nil

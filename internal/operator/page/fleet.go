@@ -33,7 +33,8 @@ type fleetView struct {
 
 var labelClasses = map[fleet.State]string{
 	fleet.Current: "good", fleet.Behind: "busy", fleet.Failed: "bad", fleet.RolledBack: "bad", fleet.Held: "warn", fleet.Confirming: "busy",
-	fleet.Waiting: "warn", fleet.Unreported: "idle", fleet.Unknown: "idle", fleet.Online: "good", fleet.Off: "warn", fleet.ContactUnknown: "idle", fleet.Cloned: "bad",
+	fleet.Scheduled: "busy",
+	fleet.Waiting:   "warn", fleet.Unreported: "idle", fleet.Unknown: "idle", fleet.Online: "good", fleet.Off: "warn", fleet.ContactUnknown: "idle", fleet.Cloned: "bad",
 }
 
 // count keeps only as many appliances as it could show, those with the most trouble first.

@@ -89,7 +89,7 @@ func (v rolloutView) Shares() (shares []share) {
 	start := 0.0
 	for i, s := range []share{
 		{Name: "applied", Class: "good"}, {Name: "failed", Class: "bad"}, {Name: "silent", Class: "warn"}, {Name: "pending", Class: "idle"},
-		{Name: "off", Class: "idle"}, {Name: "held", Class: "busy"},
+		{Name: "off", Class: "idle"}, {Name: "held", Class: "busy"}, {Name: "scheduled", Class: "busy"},
 		{Name: "moved", Class: "busy"}, {Name: "closed", Class: "idle"}, {Name: "reused", Class: "warn"}, {Name: "too_old", Class: "warn"},
 		{Name: "unknown", Class: "warn"},
 	} {

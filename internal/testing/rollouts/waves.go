@@ -13,20 +13,25 @@ type Fate string
 
 // The fates. The late ones come soon after the appliance has reported the change as applied.
 const (
-	Applies         Fate = "applies"
-	Confirms        Fate = "confirms for a while, and applies"
-	IsCutOffOnTrial Fate = "is cut off while it confirms"
-	IsStillOnTrial  Fate = "first ends the trial of the version before, and then confirms"
-	IsOff           Fate = "is off"
-	IsHeld          Fate = "is held"
-	Fails           Fate = "fails"
-	RollsBack       Fate = "rolls back"
-	IsCutOff        Fate = "is cut off"
-	RollsBackLate   Fate = "rolls back late"
-	IsCutOffLate    Fate = "is cut off late"
+	Applies          Fate = "applies"
+	Confirms         Fate = "confirms for a while, and applies"
+	IsCutOffOnTrial  Fate = "is cut off while it confirms"
+	IsStillOnTrial   Fate = "first ends the trial of the version before, and then confirms"
+	WaitsForWindow   Fate = "waits for its window, and applies"
+	FailsInWindow    Fate = "waits for its window, and fails"
+	IsCutOffInWindow Fate = "waits for its window, and is cut off"
+	IsOff            Fate = "is off"
+	IsHeld           Fate = "is held"
+	Fails            Fate = "fails"
+	RollsBack        Fate = "rolls back"
+	IsCutOff         Fate = "is cut off"
+	RollsBackLate    Fate = "rolls back late"
+	IsCutOffLate     Fate = "is cut off late"
 )
 
-func (f Fate) succeeds() bool { return f == Applies || f == Confirms || f == IsStillOnTrial }
+func (f Fate) succeeds() bool {
+	return f == Applies || f == Confirms || f == IsStillOnTrial || f == WaitsForWindow
+}
 
 // reports are what a rollout may say of an appliance that it has reached. A run that stops during a watch sees no late silence.
 var reports = map[Fate][]ledgerlock.RolloutState{

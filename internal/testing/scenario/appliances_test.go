@@ -115,6 +115,9 @@ func keepWatching(ctx context.Context, k *ledgerlock.Client, object string, opti
 	}
 }
 
+// window is how long an appliance waits for its own. That is several times a run's patience.
+const window = 20 * time.Second
+
 func meet(fate rollouts.Fate, tell func(fleet.Outcome), cutOff, wait func()) {
 	if fate == rollouts.Applies || fate == rollouts.RollsBackLate || fate == rollouts.IsCutOffLate {
 		tell(fleet.Outcome{Status: fleet.Applied})
@@ -127,16 +130,22 @@ func meet(fate rollouts.Fate, tell func(fleet.Outcome), cutOff, wait func()) {
 			wait()
 		}
 	}
+	if fate == rollouts.WaitsForWindow || fate == rollouts.FailsInWindow || fate == rollouts.IsCutOffInWindow {
+		tell(fleet.Outcome{Status: fleet.Scheduled})
+		for range window / time.Second {
+			wait()
+		}
+	}
 	switch fate {
-	case rollouts.Confirms, rollouts.IsStillOnTrial:
+	case rollouts.Confirms, rollouts.IsStillOnTrial, rollouts.WaitsForWindow:
 		tell(fleet.Outcome{Status: fleet.Applied})
 	case rollouts.IsHeld:
 		tell(fleet.Outcome{Status: fleet.Held})
-	case rollouts.Fails:
+	case rollouts.Fails, rollouts.FailsInWindow:
 		tell(fleet.Outcome{Status: fleet.Failed})
 	case rollouts.RollsBack, rollouts.RollsBackLate:
 		tell(fleet.Outcome{Status: fleet.Failed, RolledBack: true, BackTo: 1})
-	case rollouts.IsCutOff, rollouts.IsCutOffLate, rollouts.IsCutOffOnTrial:
+	case rollouts.IsCutOff, rollouts.IsCutOffLate, rollouts.IsCutOffOnTrial, rollouts.IsCutOffInWindow:
 		cutOff()
 	case rollouts.Applies, rollouts.IsOff:
 	}
