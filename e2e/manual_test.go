@@ -48,6 +48,34 @@ confirmed() { ask "$@"; "$@" --confirm $token; }
 
 const commitConfig = "ledgerlock commit site/7/config config.toml\n"
 
+// approvers makes the keys, the repository and the appliance of the guide to approvals. It uses nginx where that is installed.
+const approvers = `for name in root1 root2 root3 ann bob cy; do ssh-keygen -q -t ed25519 -N '' -C $name -f $name; done
+mkdir -p bin etc repo/fleet/a17/nginx/conf.d repo/fleet/a18/nginx
+for name in a17 a18; do echo 'events {} include conf.d/*.conf;' >repo/fleet/$name/nginx/nginx.conf; done
+echo 'worker_processes 1;' >repo/fleet/a17/nginx/conf.d/workers.conf
+git init -q repo
+commit() { git -C repo add .; git -C repo -c user.name=ann -c user.email=ann@example.com commit -qm change; }
+printf '#!/bin/sh\nexec %s -e stderr -g "pid %s/nginx.pid; error_log stderr;" "$@"\n' "$(command -v nginx || echo true)" "$PWD" >bin/nginx
+printf '#!/bin/sh\ncat etc/nginx/conf.d/* >>reloads\n' >bin/systemctl
+chmod +x bin/*; PATH=$PWD/bin:$PATH
+for name in a17 a18; do ledgerlock enroll $name --read fleet/$name/ --write fleet/$name/status --out $name.toml; done
+ledgerlock agent fleet/a18/nginx --profile a18.toml --dir a18 --report fleet/a18/status &
+echo 01 >hour
+(until ledgerlock fleet status fleet/ | grep -q scheduled; do sleep 0.2; done; echo 02 >hour) >/dev/null 2>&1 &
+`
+
+// approvedAgain changes one file, and reverts that outside the window.
+const approvedAgain = `echo 'worker_processes 2;' >repo/fleet/a17/nginx/conf.d/workers.conf
+ledgerlock approve new --from repo --prefix fleet/ --match 'fleet/*/nginx' --policy repo/policy --out next
+for name in ann cy; do confirmed ledgerlock approve sign next --key $name; done
+ledgerlock approve pack next --out packed
+ledgerlock rollout --from packed --prefix fleet/ --id-file next.id --waves 100% --profile ci.toml >result
+grep -q '1 committed' result
+echo 03 >hour
+ledgerlock rollouts revert "$(cat next.id)" --id-file back.id --profile ci.toml
+until [ "$(tr -dc 0-9 <reloads)" = 121 ]; do sleep 0.1; done
+`
+
 // blocks returns the guide's whole script, which begins with start.
 func (g guide) blocks(t *testing.T, start string) []manual.Block {
 	t.Helper()
@@ -88,6 +116,10 @@ ledgerlock status --wait 2m
 				"s3://backups/ledgerlock": "archive", "127.0.0.1:7411": "127.0.0.1:0 &", "ledgerlock restore": "confirmed ledgerlock restore",
 			},
 			after: "until ledgerlock backup verify archive; do sleep 1; done",
+		},
+		{
+			page: "docs/approvals.md", before: approvers, after: approvedAgain,
+			edits: map[string]string{"ledgerlock approve sign": "confirmed ledgerlock approve sign", "/etc/nginx": "etc/nginx", "git clone": "commit; git clone", `"$(date +%H)"`: `"$(cat hour)"`},
 		},
 		{page: "docs/fleet.md", before: app + "echo 'mtu = 9000' >new.toml"},
 		{page: "docs/gateway.md", edits: map[string]string{"127.0.0.1:8700": ports.Addresses[0]}},

@@ -25,14 +25,15 @@ import (
 )
 
 var (
-	objects = flag.Int("objects", 60000, "the `number` of appliances")
-	binary  = flag.String("binary", "", "the ledgerlock `command` (default: build it)")
-	shards  = flag.Int("shards", 0, "the `number` of shards (default: as for init)")
-	brief   = flag.Bool("brief", false, "leave out the diff and show, and stop after the first revert, which takes half the disk")
-	reports = flag.Bool("reports", true, "give each appliance a report")
-	online  = flag.Int("online", 60000, "with -reports, the most `agents` that are connected")
-	waves   = flag.String("waves", "", "time only a rollout in these `waves`, which the connected agents apply while the others are off")
-	again   = flag.String("again", "", "with -waves, time one more such rollout for each of these `commands`, which commas separate")
+	objects  = flag.Int("objects", 60000, "the `number` of appliances")
+	binary   = flag.String("binary", "", "the ledgerlock `command` (default: build it)")
+	shards   = flag.Int("shards", 0, "the `number` of shards (default: as for init)")
+	brief    = flag.Bool("brief", false, "leave out the diff and show, and stop after the first revert, which takes half the disk")
+	reports  = flag.Bool("reports", true, "give each appliance a report")
+	online   = flag.Int("online", 60000, "with -reports, the most `agents` that are connected")
+	waves    = flag.String("waves", "", "time only a rollout in these `waves`, which the connected agents apply while the others are off")
+	approved = flag.Bool("approved", false, "time approving bundles, and rolling those out; with -brief, leave out one file for all")
+	again    = flag.String("again", "", "with -waves, time one more such rollout for each of these `commands`, which commas separate")
 )
 
 type rig struct {
@@ -69,6 +70,10 @@ func main() {
 	r.time("rollout, creating", "committed", *objects, "rollout one --objects names --create --id", newID())
 	if *waves != "" {
 		r.timeWaves(ctx, names[:min(*online, *objects)], newID)
+		return
+	}
+	if *approved {
+		r.timeApproved(names, newID)
 		return
 	}
 	for _, name := range names {
@@ -147,26 +152,27 @@ func (r rig) serverTime() (total time.Duration) {
 	return total
 }
 
-// time runs a command from an empty state directory, and requires one of its counts.
+// time runs a command from an empty state directory, and requires one of its counts. With a count of -1 it is a review, which exits 1, and must have that field.
 func (r rig) time(title, field string, want int, words ...any) {
 	state := filepath.Join(r.dir, "command-state")
 	must.Do(os.RemoveAll(state))
-	args := append(strings.Fields(fmt.Sprintln(words...)), "--json", "--profile", r.Path("admin.toml"), "--state", state)
-	if args[0] != "audit" && args[0] != "fleet" {
+	args := append(strings.Fields(fmt.Sprintln(words...)), "--json")
+	if args[0] == "rollout" || args[0] == "rollouts" {
 		args = append(args, "--prefix", "site/")
 	}
 	cmd, notes := exec.Command(r.command, args...), new(bytes.Buffer)
 	var out lastLine
 	cmd.Dir, cmd.Stdout, cmd.Stderr = r.dir, &out, notes
+	cmd.Env = append(os.Environ(), "LEDGERLOCK_PROFILE="+r.Path("admin.toml"), "LEDGERLOCK_STATE="+state, "LEDGERLOCK_TRUST=trust")
 	began, served := time.Now(), r.serverTime()
 	peak, err := runMeasured(cmd)
 	took := time.Since(began)
 	var counts map[string]any
-	if err != nil || json.Unmarshal(out, &counts) != nil || counts[field] != float64(want) {
+	if json.Unmarshal(out, &counts) != nil || counts[field] == nil || want >= 0 && (err != nil || counts[field] != float64(want)) {
 		panic(fmt.Sprintf("%s: want %d %s: %v: %s%s", title, want, field, err, out, notes))
 	}
 	cpu := cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
-	fmt.Printf("%-22s %5.1f s, %5.1f s of its own CPU, %5.1f s of the servers', %4d MB\n", title, took.Seconds(), cpu.Seconds(), (r.serverTime() - served).Seconds(), peak>>10)
+	fmt.Printf("%-23s %5.1f s, %5.1f s of its own CPU, %5.1f s of the servers', %4d MB\n", title, took.Seconds(), cpu.Seconds(), (r.serverTime() - served).Seconds(), peak>>10)
 }
 
 // runMeasured runs a command, and returns its peak memory in KiB. The peak that its exit reports may be this program's, from before the exec.

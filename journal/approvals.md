@@ -1,0 +1,44 @@
+# Approvals, and windows
+
+## The problem
+
+An appliance installed whatever any writer, admin or stolen node gave it. In a trial with 300 agents, CI's one profile owned the fleet. And a check that said "not now" counted as a failure, so there were no maintenance windows.
+
+## Approvals
+
+People sign with SSH keys, and the signatures travel inside the contents. So nodes, proofs and backups don't change, and a revert repeats an old approval for free.
+Quorum receipts or a witness would catch only false verdicts, since honest replicas commit a forged request too. Signers that expire need appliances' clocks to be right.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Undoing a date from the far future | A rank is the policy's number and then the date, and the statement names its policy. | We first meant a new policy to lower the floor to its own date. A liar could then hold that policy back until after a final change, and use it to undo that. |
+| When the floor rises | When a version passes its trial | At the install, a final change whose hook fails would bar its own revert. |
+| One file changes among a million | `approve new` leaves out the objects that are approved already. | A tree over all of them changes every path, and so commits every object. Having `rollout` ignore approvals would keep a new policy from ever arriving. |
+| What an approver's diff starts from | The head, if that is approved itself | Any head would let CI commit a line first, and so hide it. A base from CI's own directory is CI's word. |
+| A secret or binary file in a review | No token without `--accept-unseen` | If it were just left out, CI could mark a hostile file as secret, or put a zero byte in it. |
+| Signing | A second command with a token | `--yes` after an earlier look may sign other bytes. |
+| The changeover | An agent without roots takes approvals off unread. | A flag that allows unapproved versions is one that stays on. |
+| The signatures | `ssh-keygen` makes them, and `hiddeco/sshsig` verifies them. | Signing in Go needs our own code for passphrases, agents and security keys. |
+| A leaf | It has a random salt. | A path has its neighbour's leaf, against which an appliance could test guesses at a password. |
+
+Two ways past the approvers were not in our first design, which looked only at new versions:
+
+- The agent fetches a good version again when it has lost its contents, and took whatever came under that version's hash. With roots it now takes only the SHA-256 that it has recorded.
+- A liar can call a final fix lost, and then make the next trial fail. The agent would have gone back to the version before the fix. It now forgets what is below the floor.
+
+## Windows
+
+`--when` is one more stage of the candidate, which going back never passes through. Exit code 1 means not now, and any other is a failure, so a typing mistake can't stall a rollout unseen.
+
+The agent can't read plans, so it knows a revert by its contents. Fetching the version before last would catch a few more, but costs a whole download for each scheduled change.
+Contents alone would also let a change skip its window when it is rolled out a second time, so the record notes which versions were reverts.
+
+A wave waits for a scheduled appliance only while that is online. Its patience starts afresh whenever the number of scheduled ones changes, so an appliance may restart in its window, hours after the last news.
+
+## What the search found
+
+The search has twelve more sets of bounds. With roots, its cluster forges, replays, claims losses, and answers fetches falsely. It found these:
+
+- A replay that came while a command was running missed its chance to pass as it was, and ran the hook. It now waits until the version that it repeats has settled.
+- A version that an outage had taken back, and that then waited for its window, stayed `confirming`. Its wave would have stopped at the time-out.
+- A liar that withholds a good version's contents leaves the appliance only what it finds in its file to go back to. That stays: the bytes are the appliance's own.
