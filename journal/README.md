@@ -179,6 +179,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [absent-appliances](absent-appliances.md): Waves record who was off, need one success each, and can be watched.
 - [revert-speed](revert-speed.md): Reverting a million objects with two calls each.
 - [agent-machine](agent-machine.md): The agent as a state machine, and what its exhaustive search found.
+- [approvals](approvals.md): Changes that people sign, maintenance windows, and what a lying server could still do.
 - [bundles](bundles.md): A directory as one object, and a check that can't reach the real files.
 - [what-a-fleet-records](what-a-fleet-records.md): Who owns a report, who ran a rollout, and what is a hotfix.
 

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -21,13 +24,17 @@ for root in r1 r2; do ssh-keygen -q -Y sign -n ledgerlock-policy -f $root <polic
 // timeApproved takes a bundle of 1 KiB in two files for each object, and then one file for all, through approvals.
 func (r rig) timeApproved(names []string, newID func() ledgerlock.ID) {
 	r.shell(makePolicy)
-	for _, name := range names {
-		dir := filepath.Join(r.dir, "out", name)
-		must.Do(os.Mkdir(dir, 0o700))
-		for i, file := range []string{"main.conf", "site.conf"} {
-			must.Do(os.WriteFile(filepath.Join(dir, file), text()[i*512:][:512], 0o600))
-		}
+	var writers sync.WaitGroup
+	for some := range slices.Chunk(names, len(names)/8+1) {
+		writers.Go(func() {
+			for _, name := range some {
+				dir, text := filepath.Join(r.dir, "out", name), text()
+				must.Do(os.Mkdir(dir, 0o700))
+				must.Do(errors.Join(os.WriteFile(dir+"/main.conf", text[:512], 0o600), os.WriteFile(dir+"/site.conf", text[512:], 0o600)))
+			}
+		})
 	}
+	writers.Wait()
 	const from = "--from out --match site/*"
 	n, id := len(names), newID()
 	r.approve("", n, from, "change", "approved")
