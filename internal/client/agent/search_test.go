@@ -36,7 +36,7 @@ type bounds struct {
 
 func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
 	hook, link := []kind{fine, failing}, []kind{fine, cutting, lateCut, bothBad}
-	all := []bounds{
+	searchWithin(t, []bounds{
 		{name: "crashes", faults: faults{commits: 1, crashes: 4}, kinds: link, applied: 1, confirms: true},
 		{name: "crashes in two changes", faults: faults{commits: 2, crashes: 1}, kinds: []kind{fine, failing, lateCut, reverted}, applied: 1, confirms: true},
 		{name: "checks", faults: faults{commits: 3}, kinds: []kind{fine, invalid, failing, reverted}, applied: 1},
@@ -53,6 +53,11 @@ func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
 		{name: "no file", faults: faults{commits: 1, crashes: 1, outages: 1}, kinds: link, noFile: true, confirms: true},
 		{name: "bundles", faults: faults{commits: 2, edits: 1}, kinds: []kind{fine, failing, invalid, unfit}, applied: 1, isDir: true},
 		{name: "bundles and crashes", faults: faults{commits: 1, crashes: 2, edits: 1}, kinds: []kind{failing, unfit}, applied: 1, isDir: true},
+	})
+}
+
+func TestNoLiarGetsPastTheApprovers(t *testing.T) {
+	searchWithin(t, []bounds{
 		{name: "forgeries", faults: faults{commits: 2, crashes: 1}, kinds: []kind{invalid, forged, halfSigned, sameAgain}, applied: 1, roots: true},
 		{name: "replays", faults: faults{commits: 3}, kinds: []kind{fine, final, honestUndo, replayFirst}, applied: 2, roots: true},
 		{name: "removed approvers", faults: faults{commits: 2, crashes: 1}, kinds: []kind{stolen, newPolicy}, applied: 1, roots: true},
@@ -60,12 +65,20 @@ func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
 		{name: "approvals and the link", faults: faults{commits: 2}, kinds: []kind{final, cutting, forged, honestUndo}, applied: 1, roots: true, confirms: true},
 		{name: "approvals and holds", faults: faults{commits: 1, holds: 1, edits: 1}, kinds: []kind{forged, sameAgain}, applied: 1, roots: true},
 		{name: "false fetches", faults: faults{commits: 1, crashes: 1, edits: 1, restores: 1}, kinds: []kind{forged, failing}, applied: 2, roots: true, liesInFetches: true},
+	})
+}
+
+func TestNoChangeSkipsItsWindow(t *testing.T) {
+	searchWithin(t, []bounds{
 		{name: "windows", faults: faults{commits: 2, closings: 2}, kinds: []kind{fine, invalid, failing, reverted}, applied: 1},
 		{name: "windows and reverts", faults: faults{commits: 2, crashes: 1, closings: 1}, kinds: []kind{fine, reverted}, applied: 2},
 		{name: "windows and the link", faults: faults{commits: 1, crashes: 1, outages: 1, closings: 1}, kinds: []kind{fine, cutting}, applied: 1, confirms: true},
-		{name: "windows and holds", faults: faults{commits: 1, holds: 1, edits: 1, closings: 1}, kinds: hook, applied: 1},
+		{name: "windows and holds", faults: faults{commits: 1, holds: 1, edits: 1, closings: 1}, kinds: []kind{fine, failing}, applied: 1},
 		{name: "windows and approvals", faults: faults{commits: 2, closings: 1}, kinds: []kind{stolen, newPolicy, forged, honestUndo}, applied: 2, roots: true},
-	}
+	})
+}
+
+func searchWithin(t *testing.T, all []bounds) {
 	if *wide {
 		for _, b := range all {
 			crashes, commits := b, b
