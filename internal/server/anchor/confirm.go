@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -16,6 +17,8 @@ const (
 	confirmTag = claimTag | 1<<62
 	// maxUnconfirmed bounds the callbacks that wait while no majority answers.
 	maxUnconfirmed = 1024
+	// A few confirmations need not be spaced, or a quiet node would wait a whole round trip for the next event.
+	unspacedConfirmations = 3
 )
 
 // confirmations is a Set's state for this file. The Set's lock guards it.
@@ -55,11 +58,17 @@ func (s *Set) Confirmed(number uint64) bool {
 }
 
 func (s *Set) sendConfirmation(l *link) {
-	if l.conn != nil && l.listed() && max(l.confirmSent, s.confirmed) < s.asked && s.hasRoom(l.confirming, 1, l.confirmSentAt) {
+	if l.conn != nil && l.listed() && max(l.confirmSent, s.confirmed) < s.asked && s.mayConfirm(l) {
 		relays := s.confirmationRelays.after(l.confirmSent)
 		l.confirmSent, l.confirmSentAt, l.confirming = s.asked, s.Runtime.Elapsed(), l.confirming+1
 		s.send(l, confirmTag|s.asked, nil, relays...)
 	}
+}
+
+// mayConfirm spaces a link's confirmations as a node's batches are spaced. One that comes too soon waits for the next event.
+func (s *Set) mayConfirm(l *link) bool {
+	spaced := s.Runtime.Elapsed()-l.confirmSentAt >= max(l.trip.shortest()/host.BatchesPerTrip, l.round)
+	return l.confirming < unspacedConfirmations || l.confirming < maxUnderWay && spaced
 }
 
 // countConfirmation takes an anchor's acceptance, which holds for every earlier number too.

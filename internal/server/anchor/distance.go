@@ -11,23 +11,21 @@ import (
 
 // A zone's distance is how much longer a round trip takes to the quickest of its anchors than to the quickest in the node's own zone.
 // Load, or a fault of the node's own network, delays both alike, and so is no distance. Machines without zones have none.
-// Distances decide only when requests are sent, and what counts as slow. No safety rule depends on them.
+// Distances and round trips decide only when and where requests are sent, and what counts as slow. No safety rule depends on them.
 
 const (
-	// A shorter distance counts as none, since overlapping requests would cost more than they gain.
+	// A shorter distance counts as none.
 	leastDistance = 2 * time.Millisecond
 	// A link's round trip is the shortest of the current period and the one before.
 	tripPeriod = 5 * time.Second
-	// BatchesPerTrip is how many batches a stage may begin in the time of one distance.
-	BatchesPerTrip = 8
-	// A request that would come too soon after the last waits for the next event. So a few need not, or a quiet node would wait a whole trip.
-	unspacedRequests = 2
 )
 
-// distances is a Set's state for this file. The Set's lock guards all but the atomic.
+// distances is a Set's state for this file. The Set's lock guards all but the atomics.
 type distances struct {
 	zone       string // This is the node's own.
 	toMajority atomic.Int64
+	// tripToMajority is the round trip to the farthest anchor of the nearest majority, whatever their zones.
+	tripToMajority atomic.Int64
 }
 
 // roundTrip times one request at a time, without the part that the anchor spends on it.
@@ -78,6 +76,9 @@ func (s *Set) Locate(zone string, anchors []*pb.AnchorInfo) {
 // Distance is that of the nearest majority of the anchors. It is 0 unless that majority spans distant zones.
 func (s *Set) Distance() time.Duration { return time.Duration(s.toMajority.Load()) }
 
+// RoundTrip is the network's part in the time that a majority of the anchors takes to answer.
+func (s *Set) RoundTrip() time.Duration { return time.Duration(s.tripToMajority.Load()) }
+
 // DistanceTo is that of a zone. It is 0 if the set has no anchor there.
 func (s *Set) DistanceTo(zone string) time.Duration {
 	s.mu.Lock()
@@ -107,23 +108,16 @@ func (s *Set) tripTo(zone string) (shortest time.Duration) {
 
 // measureDistances runs whenever a zone or a round trip has changed.
 func (s *Set) measureDistances() {
-	var answering []time.Duration
+	var answering, trips []time.Duration
 	for _, l := range s.links {
 		if l.distance = s.distanceTo(l.zone); l.trip.shortest() > 0 {
-			answering = append(answering, l.distance)
+			answering, trips = append(answering, l.distance), append(trips, l.trip.shortest())
 		}
 	}
-	if slices.Sort(answering); len(answering) >= s.majority() {
+	if len(answering) >= s.majority() {
+		slices.Sort(answering)
+		slices.Sort(trips)
+		s.tripToMajority.Store(int64(trips[s.majority()-1]))
 		s.toMajority.Store(int64(answering[s.majority()-1]))
 	}
-}
-
-// hasRoom reports whether a link may be sent one more request of a kind, of which so many are under way, the last since a time.
-// Near anchors have a fixed limit. Over a distance more are let through, evenly spaced, or each would wait for most of a round trip.
-func (s *Set) hasRoom(underWay, limit int, last time.Duration) bool {
-	if underWay < limit {
-		return true
-	}
-	spacing, extra := s.Distance()/BatchesPerTrip, underWay-limit
-	return spacing > 0 && (extra < unspacedRequests || extra < 2*BatchesPerTrip && s.Runtime.Elapsed()-last >= spacing)
 }

@@ -46,9 +46,10 @@ type link struct {
 	refusal pb.AnchorReply_Status // If this is set, the anchor serves no node for as long as conn lasts.
 	current bool                  // The life is warm, and no other link has heard of a later one in its place.
 
-	spare  bool          // It is not of the majority that gets every record.
+	spare  bool          // It is not of those that get every record.
 	sentAt time.Duration // This is when it was last sent one.
 	delay  delay
+	round  time.Duration // This is what its latest reply has asked for.
 
 	zone     string        // This is as in the newest map.
 	distance time.Duration // This is that of its zone.
@@ -69,7 +70,7 @@ func (l *link) disconnect(problem string) {
 	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
 	l.claim, l.stored, l.life, l.refusal, l.current = nil, 0, nil, 0, false
 	l.written, l.delay, l.trip, l.linkConfirmations = false, delay{}, roundTrip{}, linkConfirmations{}
-	l.linkTrials = linkTrials{}
+	l.linkTrials, l.round = linkTrials{}, 0
 }
 
 func (s *Set) keepConnected(ctx context.Context, l *link) {

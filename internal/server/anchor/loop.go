@@ -30,7 +30,7 @@ type loop struct {
 	listeners []*caller             // These callers only take relays.
 	requests  []request             // These have been read in this turn.
 	in, out   []byte
-	pace      pace
+	ownRound
 }
 
 // caller is a node's connection.
@@ -119,12 +119,8 @@ func (s *server) run() error {
 				s.write(c, nil)
 			}
 		}
-		began := s.Runtime.Elapsed()
-		if err := s.turn(s.chores.Take(), began); err != nil {
+		if err := s.turn(s.chores.Take(), s.Runtime.Elapsed()); err != nil {
 			return err
-		}
-		if round := s.pace.round(began, len(s.requests), len(s.callers)-len(s.listeners)); round > 0 {
-			host.Sleep(s.ctx, s.Runtime, max(began+round-s.Runtime.Elapsed(), 0))
 		}
 		s.requests = slices.Delete(s.requests, 0, len(s.requests))
 	}
@@ -159,11 +155,13 @@ func (s *server) turn(chores []*chore, began time.Duration) error {
 	}
 	for _, r := range s.requests {
 		r.reply.SyncUs, r.reply.HeldUs = max(slices.Max(s.saves[:]).Microseconds(), 1), held.Microseconds()
+		r.reply.RoundUs = s.round.Microseconds()
 		s.reply(r.from, r.reply)
 	}
 	for _, c := range chores {
 		c.done.Notify()
 	}
+	s.reviewRound(began)
 	return nil
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// Between sites, a follower's answer would go to its leader only after a round trip to its anchors. So the follower also
+// A follower's answer would go to its leader only after a round trip to its anchors. So where that is long, the follower also
 // attaches the answer to its request, as a relay. Each anchor that accepts the request passes the relay on, and the leader counts.
 //
 //   - A follower attaches a relay only to requests whose acceptance by a majority would let it send the answer itself.

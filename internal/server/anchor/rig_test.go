@@ -121,7 +121,7 @@ func (r *rig) start(without ...int) *node {
 	n.process = n.machine.Start(nodeID, func(p *machine.Process) {
 		tasks := host.NewGroup(p)
 		n.set = anchor.NewSet(p.Context(), tasks, anchor.SetConfig{
-			Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Timeout: time.Second,
+			Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Timeout: time.Second, Round: r.round,
 			Anchored: func(counter uint64) { n.anchored = counter }, Superseded: func(err error) { n.stopped = err },
 		})
 		n.record = must.Get(n.set.Join(p.Context()))

@@ -41,6 +41,8 @@ type Config struct {
 	Identify   Identify // This identifies Dir's files. If it is nil, the anchor keeps no witness.
 	// NewPoller drives the connections. If it is nil, it is transport.NewGoroutinePoller.
 	NewPoller transport.NewPoller
+	// IdleCores tells how much of one core the anchor has lately had no use for. If it is nil, the anchor asks for no rounds.
+	IdleCores func() float64
 }
 
 const (

@@ -27,6 +27,8 @@ type SetConfig struct {
 	Timeout   time.Duration // This limits a dial, and the wait for an answer.
 	// LevelInUse, if it is set, returns the feature level of the node's map.
 	LevelInUse func() uint32
+	// Round, if it is set, returns the node's current round.
+	Round func() time.Duration
 	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
 	Anchored func(counter uint64)
 	// Superseded is called if the node must stop.
@@ -67,6 +69,9 @@ type Set struct {
 
 // Claims have tags with this bit. A write's tag is its record's counter.
 const claimTag = 1 << 63
+
+// maxUnderWay bounds the records that an anchor may owe an answer to, and the confirmations. Only a stalled one gets that far.
+const maxUnderWay = 4 * host.BatchesPerTrip
 
 // NewSet starts to claim an incarnation. Its goroutines run in the group until ctx ends.
 func NewSet(ctx context.Context, goroutines *host.Group, c SetConfig) *Set {
@@ -166,7 +171,7 @@ func (s *Set) lacksRecord(l *link) bool {
 
 // write sends the newest record, confirmation and trial, if they are due. A slow anchor skips those that come while it has no room.
 func (s *Set) write(l *link) {
-	if s.lacksRecord(l) && s.hasRoom(l.writesOwed(), 2, l.sentAt) && s.due(l) {
+	if s.lacksRecord(l) && l.writesOwed() < maxUnderWay && s.due(l) {
 		relays := s.recordRelays.after(l.sent)
 		l.sent, l.sentAt = s.record.Version.Counter, s.Runtime.Elapsed()
 		l.delay.sent(l.sent, l.sentAt)
@@ -216,6 +221,7 @@ func (s *Set) noteAnswer(l *link, reply *pb.AnchorReply) {
 	if l.trip.answered(reply, l.heard) {
 		s.measureDistances()
 	}
+	l.round = time.Duration(reply.RoundUs) * time.Microsecond
 	l.noteReply(reply)
 }
 

@@ -11,7 +11,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A record needs only a majority, so a busy node sends it to its quickest majority. The other anchors are spares.
+// A record needs only a majority, so a busy node sends it to its quickest majority, and to one more anchor, so that one which
+// stalls costs nothing. A node that has no processor time to spare does without that one. The other anchors are spares.
 // This file only decides when an anchor is sent the newest record. What counts as anchored does not depend on it.
 //
 // A spare gets every claim, and it gets the record:
@@ -80,7 +81,7 @@ func (s *Set) chooseMajority() {
 	}
 	slices.SortStableFunc(s.ranked, func(a, b *link) int { return cmp.Compare(cost(a), cost(b)) })
 	for i, l := range s.ranked {
-		l.spare = i >= s.majority() && s.Distance() == 0
+		l.spare = i >= s.writtenTo() && s.Distance() == 0
 	}
 	s.hedgeWait = min(max(2*s.ranked[s.majority()-1].delay.usual, minHedgeWait), maxHedgeWait)
 	if s.anchored+1 == s.record.Version.Counter {
@@ -90,6 +91,14 @@ func (s *Set) chooseMajority() {
 		s.hedgerIdle = false
 		s.hedger.Notify()
 	}
+}
+
+// writtenTo is how many anchors get every record.
+func (s *Set) writtenTo() int {
+	if s.Round != nil && s.Round() < host.MaxRound {
+		return s.majority() + 1
+	}
+	return s.majority()
 }
 
 // due reports whether an anchor that lacks the newest record should be sent it now.

@@ -90,3 +90,26 @@ func TestARestartedSpareIsWrittenToAgain(t *testing.T) {
 	n.crash()
 	must.Equal(t, r.answers(claim(1<<60, 1), pb.AnchorReply_OK).Record.Version.Counter > before, true)
 }
+
+func TestAStalledAnchorCostsANodeWithTimeToSpareNothing(t *testing.T) {
+	for i := range 5 {
+		r := newRig(t, 5)
+		r.round = func() time.Duration { return 0 }
+		n := r.start().joinsWith(0)
+		_, before := n.busy(time.Second)
+		n.anchors[i].process.Pause()
+		if _, worst := n.busy(time.Second / 4); worst > before*5/4 {
+			t.Errorf("without anchor %d a record took %v, and with it %v", i, worst, before)
+		}
+	}
+}
+
+func TestBusyAnchorsAskForARound(t *testing.T) {
+	r := newRig(t, 3)
+	n := r.start().joinsWith(0)
+	n.busy(time.Second / 2)
+	must.Equal(t, n.set.AskedRound(), 0)
+	r.busyCores = 0.5
+	n.busy(time.Second / 2)
+	must.Equal(t, n.set.AskedRound(), 250*time.Microsecond)
+}

@@ -125,15 +125,26 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		}
 		l.noteSync(writes[0])
 		l.release()
+		spaced := l.nextSync(started)
 		l.mu.Unlock()
+		l.Pace.NoteAnchors(anchors.AskedRound())
 		took := l.rt.Elapsed() - started
 		l.Syncs.Observe(took)
-		if rest := l.Pace.SyncRest(took); rest > 0 {
+		if rest := max(l.Pace.SyncRest(took), spaced-took); rest > 0 {
 			host.Sleep(ctx, l.rt, rest)
 		}
 		clear(records)
 	}
 	return nil
+}
+
+// nextSync returns how long after the start of the latest sync the next may start, for the sake of those that wait for the anchors.
+// The log is not woken when they answer, so it never waits long. The caller holds the lock.
+func (l *Log) nextSync(latest time.Duration) time.Duration {
+	if len(l.outstanding) == 0 || l.outstanding[0].counter == 0 {
+		return 0
+	}
+	return min(host.NextBatch(l.outstanding[0].syncBegan, latest)-latest, host.MaxRound)
 }
 
 // write waits while the disk has no room for a segment or a batch. To the replicas that is a stall, so their peers take over meanwhile.
@@ -175,9 +186,6 @@ func (l *Log) release() {
 		l.Durable.Observe(now - w.submitted)
 		w.Done(w)
 		n++
-	}
-	if n > 0 {
-		l.Pace.NoteWrite(now - l.outstanding[n-1].syncBegan - l.Distance())
 	}
 	l.outstanding = slices.Delete(l.outstanding, 0, n)
 	l.noteOldest()

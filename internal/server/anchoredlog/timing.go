@@ -84,3 +84,13 @@ func (l *Log) Distance() time.Duration {
 	}
 	return 0
 }
+
+// leastRelayedTrip is the round trip below which a relay costs as much time as it saves.
+const leastRelayedTrip = time.Millisecond
+
+// RelaysPay reports whether answers should go through the anchors too. Between sites that saves a round trip.
+// Within one it saves half, which the further packets cost again as soon as the node or its anchors need rounds.
+func (l *Log) RelaysPay() bool {
+	anchors := l.anchors.Load()
+	return anchors != nil && (anchors.Distance() > 0 || anchors.RoundTrip() >= leastRelayedTrip && l.Pace.Round() == 0)
+}

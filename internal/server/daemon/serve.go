@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -35,7 +36,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	if salvage && f.Credentials.Identity.Role != pki.Node {
 		return fmt.Errorf("%s is not a node's folder, so it has nothing to salvage", path)
 	}
-	share := setThreads(f)
+	cores := setThreads(f)
 	self := f.Credentials.Identity
 	log := slog.With("machine", self.Name)
 	lock, err := withRoom(ctx, log, func() (io.Closer, error) { return folder.ClaimData(path, f.Credentials, log) })
@@ -76,7 +77,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	config := node.Config{
 		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
 		Runtime: host.Real, Network: network, Listener: listener, NoDatagrams: f.NoDatagrams, Logger: log, Monitor: collector{watched, ctx},
-		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Cores: share.cores, Crowded: share.crowded, Poison: raceDetector,
+		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Pace: host.PaceConfig{IdleCores: host.IdleCores(cores), Threads: runtime.GOMAXPROCS(0)}, Poison: raceDetector,
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
 		MarkLevel: func(level uint32) error {
 			return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, level)

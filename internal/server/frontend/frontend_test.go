@@ -49,7 +49,7 @@ func eachDriver(t *testing.T, limits frontend.Limits, test func(*testing.T, *rig
 }
 
 func newRig(t *testing.T, poller transport.NewPoller, limits frontend.Limits) *rig {
-	return newPacedRig(t, host.Real, host.NewPace(host.Real, 0), poller, limits)
+	return newPacedRig(t, host.Real, host.NewPace(host.Real, host.PaceConfig{}), poller, limits)
 }
 
 func newPacedRig(t *testing.T, rt host.Runtime, pace *host.Pace, poller transport.NewPoller, limits frontend.Limits) *rig {

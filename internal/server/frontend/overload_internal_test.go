@@ -13,7 +13,7 @@ import (
 )
 
 func TestANodeIsOverloadedWhileALoopStaysBehind(t *testing.T) {
-	s := &Server{Config: Config{Pace: host.NewPace(host.Real, 0)}}
+	s := &Server{Config: Config{Pace: host.NewPace(host.Real, host.PaceConfig{})}}
 	l, other := &loop{Server: s}, &loop{Server: s}
 	poll := func(l *loop, after time.Duration, full bool) (overloaded bool) {
 		l.now += after
@@ -61,7 +61,7 @@ func (*countingSocket) WithinRecord() bool { return false }
 // crowded returns a loop whose clients all wait to be read, and the socket that they share.
 func crowded(clients int) (*loop, *countingSocket) {
 	l, socket := serving(time.Millisecond, 1), new(countingSocket)
-	l.Server = &Server{Config: Config{Pace: host.NewPace(host.Real, 0)}, budget: budget{Limits: DefaultLimits}}
+	l.Server = &Server{Config: Config{Pace: host.NewPace(host.Real, host.PaceConfig{})}, budget: budget{Limits: DefaultLimits}}
 	l.poller, l.events = waitingSockets{conns: clients}, make([]transport.Event, 0, maxEvents)
 	for range clients {
 		l.conns = append(l.conns, &Conn{socket: socket, caller: caller{loop: l, payer: payer{budget: &l.budget, account: l.budget.open(pki.Identity{Role: pki.Client})}}})

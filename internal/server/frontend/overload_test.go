@@ -69,7 +69,7 @@ func TestALoopThatIsBehindTellsTheClientsThatWait(t *testing.T) {
 	const loops, clientsOfLoop = 2, 600 // That is more than two turns read.
 	const readUntold = 1 + 2*256        // So many need no notice, since they have been read by the time that their loop is overloaded.
 	rt := &hurried{Runtime: host.Real}
-	r := newPacedRig(t, rt, host.NewPace(rt, 0), transport.NewSystemPoller, frontend.DefaultLimits)
+	r := newPacedRig(t, rt, host.NewPace(rt, host.PaceConfig{}), transport.NewSystemPoller, frontend.DefaultLimits)
 	var clients []client
 	for i := range loops * clientsOfLoop {
 		clients = append(clients, r.dial(pki.Client, fmt.Sprint("client-", i)))

@@ -99,7 +99,7 @@ func (stopped) Elapsed() time.Duration { return time.Second }
 
 func TestALargeFrameIsNotReadOnePieceInEachRound(t *testing.T) {
 	rt := stopped{host.Real}
-	pace := host.NewPace(rt, 1)
+	pace := host.NewPace(rt, host.PaceConfig{IdleCores: func() float64 { return 0 }})
 	pace.Count(1000, 0)
 	must.Equal(t, pace.Round() > 0, true)
 	r := newPacedRig(t, rt, pace, transport.NewGoroutinePoller, frontend.DefaultLimits)

@@ -26,7 +26,7 @@ func (v View) Health() *pb.NodeStatus { return v.node.health() }
 // Map is the cluster's layout.
 func (v View) Map() *pb.ClusterMap { return v.node.Map() }
 
-// BusyConnections is the number of connections that carry requests, or 0 unless the node's rate calls for rounds.
+// BusyConnections is the number of connections that carry requests, or 0 unless the node is busy.
 func (v View) BusyConnections() int {
 	if !v.node.rounds.Busy() {
 		return 0

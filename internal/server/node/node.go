@@ -81,9 +81,7 @@ type Config struct {
 	Loops     int
 	Limits    frontend.Limits
 	Poison    bool
-	// PaceStep, Cores and Crowded are as for host.Pace.
-	PaceStep, Cores int
-	Crowded         bool
+	Pace      host.PaceConfig
 }
 
 // What all of a node's stores may keep in memory, and open.
@@ -228,10 +226,9 @@ func Run(ctx context.Context, c Config) error {
 // newNode makes the parts, from the bottom up.
 func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
-	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep)}
-	n.rounds.Crowded, env.Crowded = c.Crowded, c.Crowded
+	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.Pace)}
+	env.Crowded = c.Pace.Threads == 1
 	env.StaysAtOldLevel = c.StaysAtOldLevel
-	n.rounds.Cores = c.Cores
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}
@@ -273,7 +270,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.dismissRemoved(c.Map) // The saved map may have removed this node.
 	n.anchors = anchor.NewSet(n.Ctx, n.Goroutines, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
-		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses,
+		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses, Round: n.rounds.Round,
 		Anchored: n.log.Anchored, Superseded: n.Stop, Found: n.cluster.NoteFound, LevelInUse: func() uint32 { return n.Map().LevelInUse() },
 	})
 	n.hosting = hosting.New(hosting.Config{

@@ -37,17 +37,10 @@ func (n *node) listenForRelays(m *pb.ClusterMap) {
 	}
 }
 
-// relayingSets lists the sets of a node's group mates in other zones, if those sets have zones too.
+// relayingSets lists the sets of a node's group mates.
 func relayingSets(m *pb.ClusterMap, id uint32) (sets []*pb.AnchorSet) {
-	zone := m.Node(id).GetZone()
-	if zone == "" {
-		return nil
-	}
-	for _, other := range m.GroupMates(id) {
-		mate := m.Node(other)
-		set := pb.NewAnchorSet(m.AnchorsOf(mate), 0)
-		zoned := slices.ContainsFunc(set.Anchors, func(a *pb.AnchorInfo) bool { return a.Zone != "" })
-		if pb.Apart(zone, mate.GetZone()) && zoned && !slices.ContainsFunc(sets, set.EqualVT) {
+	for _, mate := range m.GroupMates(id) {
+		if set := pb.NewAnchorSet(m.AnchorsOf(m.Node(mate)), 0); !slices.ContainsFunc(sets, set.EqualVT) {
 			sets = append(sets, set)
 		}
 	}

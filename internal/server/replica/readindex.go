@@ -24,7 +24,7 @@ import (
 type readRounds struct {
 	rounds      []readRound   // These are under way, oldest first.
 	queuedReads int           // The queue is known to start with this many reads.
-	nextReads   time.Duration // This is when the next round may begin.
+	readAt      time.Duration // This is when the latest round began.
 }
 
 type readRound struct {
@@ -48,16 +48,15 @@ func (p *proposer) onlyReadsWait() bool {
 
 // startReads begins a round for the queue's reads, and reports false if that has to wait.
 func (p *proposer) startReads() bool {
-	now := p.Runtime.Elapsed()
-	if len(p.rounds) >= p.batchesUnderWay() {
+	oldest := p.readAt
+	if len(p.rounds) > 0 {
+		oldest = p.rounds[0].began
+	}
+	if len(p.rounds) >= maxUnapplied || !p.isDue(oldest, p.readAt) {
 		return false
 	}
-	if now < p.nextReads {
-		p.restUntil = p.nextReads
-		return false
-	}
-	p.serial, p.nextReads = p.serial+1, now+p.batchSpacing()
-	p.rounds = append(p.rounds, readRound{serial: p.serial, calls: p.dequeue(), began: now, confirmation: p.Log.Anchors().Confirm(p.inbox.Notify)})
+	p.serial, p.readAt = p.serial+1, p.Runtime.Elapsed()
+	p.rounds = append(p.rounds, readRound{serial: p.serial, calls: p.dequeue(), began: p.readAt, confirmation: p.Log.Anchors().Confirm(p.inbox.Notify)})
 	p.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, p.serial))
 	return true
 }

@@ -1,38 +1,17 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// This file has what a replica does differently when most of its node's anchors are in other sites (anchor/distance.go).
-// Its answers also go to the leader through the anchors (anchor/relay.go), and as a leader it keeps more batches under way.
-
-// batchesUnderWay is how many entries may wait to be committed, or rounds of reads to be answered, before calls gather.
-// Over a distance it allows for followers that can't relay, and so take two round trips.
-func (p *proposer) batchesUnderWay() int {
-	if p.Log.Distance() == 0 {
-		return maxUncommitted
-	}
-	return maxUncommitted + 2*anchor.BatchesPerTrip
-}
-
-// batchSpacing is the least time from one entry, or one round of reads, to the next.
-func (p *proposer) batchSpacing() time.Duration {
-	if p.Log.Pace.InStep() { // Calls come once in a round, and all shards propose them in the same turn.
-		return p.Log.Distance() / anchor.BatchesPerTrip
-	}
-	return max(p.Log.Pace.Round(), p.Log.Distance()/anchor.BatchesPerTrip)
-}
+// A follower's answers also go to its leader through the anchors, where that saves time (anchor/relay.go).
 
 // relaysOf returns the answers that are worth sending through the anchors, among some that wait only for those.
 func (w *logWriter) relaysOf(answers ...*raftpb.Message) (relays []*pb.Relay) {
-	if w.Log.Distance() == 0 {
+	if !w.Log.RelaysPay() {
 		return nil
 	}
 	for _, answer := range answers {

@@ -20,7 +20,7 @@ func open(t *testing.T, promise *pb.Promise, disk *wal.Record) *Replica {
 	log, _, err := wal.Open(must.Get(host.OpenDir(t.TempDir())), host.BlockSize)
 	must.Do(err)
 	r := must.Get(Open(Config{
-		Runtime: host.Real, Log: anchoredlog.New(host.Real, log, host.NewPace(host.Real, 0)),
+		Runtime: host.Real, Log: anchoredlog.New(host.Real, log, host.NewPace(host.Real, host.PaceConfig{})),
 		Store: storetest.Config(vfs.NewMem()),
 	}, promise, disk))
 	t.Cleanup(r.Close)

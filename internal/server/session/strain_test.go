@@ -35,7 +35,7 @@ func TestNodeIsStrainedWhileCommitsAreLaterThanUsual(t *testing.T) {
 
 func TestHandshakesDoNotGiveWayJustAfterAPeerIsLost(t *testing.T) {
 	envtest.Run(t, func(r *envtest.Rig) {
-		s := &Set{Env: r.Env, rounds: host.NewPace(r.Runtime, 0)}
+		s := &Set{Env: r.Env, rounds: host.NewPace(r.Runtime, host.PaceConfig{})}
 		s.rounds.NoteOverload(true)
 		r.Health.Hear(2, new(pb.HealthReport), r.Runtime.Elapsed())
 		r.Sleep(r.Election / 2)

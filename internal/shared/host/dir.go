@@ -90,7 +90,7 @@ func (d osDir) CreateDirect(name string, size int64) (File, error) {
 	if err := f.makeDirect(size); err != nil {
 		return nil, errors.Join(&os.PathError{Op: "allocate", Path: f.Name(), Err: err}, f.Close(), d.Remove(name))
 	}
-	return f, nil
+	return &directFile{osFile: f, size: size}, nil
 }
 
 func (d osDir) List() ([]string, error) {

@@ -1,81 +1,98 @@
 package host_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-// stoppedClock is a Runtime whose monotonic time moves only when a test moves it.
+const ms = time.Millisecond
+
+// stoppedClock is a Runtime whose time moves only when a test moves it.
 type stoppedClock struct {
 	host.Runtime
-	now time.Duration
+	started time.Time
+	now     time.Duration
 }
 
 func (c *stoppedClock) Elapsed() time.Duration { return c.now }
+func (c *stoppedClock) Now() time.Time         { return c.started.Add(c.now) }
 
-func TestTheRoundFollowsTheLoad(t *testing.T) {
-	clock := new(stoppedClock)
-	pace := host.NewPace(clock, 0)
-	for _, step := range []struct {
-		perSecond int
-		round     time.Duration
-	}{{1000, 0}, {20_000, 0}, {30_000, time.Millisecond}, {50_000, 3 * time.Millisecond}, {160_000, 4 * time.Millisecond}, {1_000_000, 3 * time.Millisecond}, {5000, 0}, {100_000, 7 * time.Millisecond}} {
-		for range 200 {
-			clock.now += time.Millisecond
-			pace.Count(step.perSecond/2000, step.perSecond/250) // Half of the load is reads.
-		}
-		if got := pace.Round(); got != step.round {
-			t.Errorf("at %d requests a second the round is %v, want %v", step.perSecond, got, step.round)
-		}
+// paceAfter returns the pace of a node that has had a load for some time. That ends at the same moment for every node.
+func paceAfter(age time.Duration, threads, perSecond int, idleCores float64, anchors time.Duration) (*host.Pace, *stoppedClock) {
+	clock := &stoppedClock{started: time.Unix(1e9, 0).Add(-age)}
+	pace := host.NewPace(clock, host.PaceConfig{Threads: threads, IdleCores: func() float64 { return idleCores }})
+	pace.NoteAnchors(anchors)
+	for clock.now < age {
+		clock.now += 10 * ms
+		pace.Count(perSecond/200, perSecond/25) // Half of the load is reads.
 	}
-	clock.now += time.Minute
-	if pace.Count(1, 0); pace.Round() != 0 {
-		t.Errorf("after a quiet minute the round is %v", pace.Round())
-	}
+	return pace, clock
 }
 
-func TestLoopsAndTheLogCutALongRoundShortUnlessWritesAreSlow(t *testing.T) {
-	const ms = time.Millisecond
-	for write, want := range map[time.Duration][3]time.Duration{2 * ms: {7 * ms, 2 * ms, 5 * ms}, 11 * ms: {7 * ms, 6 * ms, 6 * ms}, time.Second: {8 * ms, 8 * ms, 8 * ms}} {
-		clock := new(stoppedClock)
-		pace := host.NewPace(clock, 0)
-		for range 200 {
-			clock.now += ms
-			pace.NoteWrite(write)
-			pace.Count(100, 0)
-		}
-		if got := [3]time.Duration{pace.Round(), pace.ReadRest(0), pace.SyncRest(0)}; got != want {
-			t.Errorf("with writes of %v, the rounds of entries, reads and syncs are %v, want %v", write, got, want)
-		}
-	}
-}
-
-func TestTheRoundFollowsTheWritesOfASmallNode(t *testing.T) {
-	const ms = time.Millisecond
+func TestTheRoundFollowsWhatTheProcessorsCanAfford(t *testing.T) {
 	for _, c := range []struct {
-		name             string
-		cores, perSecond int
-		write, round     time.Duration
+		name           string
+		perSecond      int
+		idleCores      float64
+		anchors, round time.Duration
 	}{
-		{"quick writes", 1, 2000, 2 * ms, 0},
-		{"one core", 1, 1000, 3100 * time.Microsecond, 6 * ms},
-		{"four cores", 4, 20_000, 4 * ms, 0},
-		{"four cores that are short", 4, 20_000, 5600 * time.Microsecond, 3 * ms},
-		{"a stalled disk", 1, 1000, time.Minute, 8 * ms},
-		{"too few requests to gather", 1, 200, 4 * ms, 0},
+		{"a whole core to spare, at a high rate", 100_000, 1, 0, 0},
+		{"most of one", 20_000, 0.9, 0, 0},
+		{"half of one", 20_000, 0.5, 0, 3 * ms},
+		{"a quarter", 20_000, 0.25, 0, 9 * ms},
+		{"none", 20_000, 0, 0, host.MaxRound},
+		{"anchors that are short", 20_000, 3, 2500 * time.Microsecond, 2 * ms},
+		{"anchors that ask for too much", 20_000, 3, time.Hour, host.MaxRound},
+		{"too few requests to gather", 100, 0, 0, 0},
+		{"so many that a shorter round is full", 200_000, 0, 0, 3 * ms},
 	} {
-		clock := new(stoppedClock)
-		pace := host.NewPace(clock, 0)
-		pace.Cores = c.cores
-		for range 200 {
-			clock.now += 10 * ms
-			pace.NoteWrite(c.write)
-			pace.Count(c.perSecond/100, 0)
-		}
-		if got := pace.Round(); got != c.round || pace.Busy() {
+		pace, clock := paceAfter(time.Second, 4, c.perSecond, c.idleCores, c.anchors)
+		if got := pace.Round(); got != c.round || pace.Busy() != (c.perSecond > 20_000) {
 			t.Errorf("%s: the round is %v, want %v, and busy is %v", c.name, got, c.round, pace.Busy())
+		}
+		clock.now += time.Minute
+		if pace.Count(1, 0); pace.Round() != 0 || pace.Busy() {
+			t.Errorf("%s: after a quiet minute the round is %v", c.name, pace.Round())
+		}
+	}
+}
+
+func TestNodesWithOneRoundReadTogetherAndSyncTogetherAfterwards(t *testing.T) {
+	a, _ := paceAfter(1030*ms, 1, 2000, 0, 0)
+	b, clock := paceAfter(2010*ms, 1, 2000, 0, 0)
+	must.Equal(t, a.ReadRest(0), b.ReadRest(0))
+	must.Equal(t, a.SyncRest(ms), b.SyncRest(5*ms))
+	must.Equal(t, a.SyncRest(0), 3*ms)
+	must.Equal(t, a.EntrySpacing() < a.ReadRest(0), true) // What is read needn't wait again.
+	must.Equal(t, a.SyncRest(time.Second), 0)             // A slow disk has gathered enough.
+	clock.now += 4 * ms
+	must.Equal(t, b.ReadRest(2*ms), 6*ms)
+}
+
+func TestBatchesCoverAnyTripEvenlyAndAStallLeavesNoTrace(t *testing.T) {
+	for _, trip := range []time.Duration{6 * ms, 40 * ms, 700 * ms} {
+		var underWay []time.Duration
+		stallEnds, begun := 20*trip, 0
+		for now := time.Duration(0); now < 40*trip; now += trip / 200 {
+			if now < 10*trip || now > stallEnds {
+				underWay = slices.DeleteFunc(underWay, func(began time.Duration) bool { return now-began >= trip })
+			}
+			if len(underWay) > 0 && now < host.NextBatch(underWay[0], underWay[len(underWay)-1]) {
+				if waited := now - underWay[len(underWay)-1]; now > stallEnds && waited > trip/6 {
+					t.Fatalf("with a trip of %v, a batch has waited %v", trip, waited)
+				}
+				continue
+			}
+			if underWay = append(underWay, now); now > 30*trip {
+				begun++
+			}
+		}
+		if begun < 7*10 || begun > 10*10 {
+			t.Errorf("%d batches began in ten trips of %v", begun, trip)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/node"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
@@ -168,7 +169,7 @@ func (s *sim) runAnchor(p *program) error {
 	return anchor.Serve(process.Context(), anchor.Config{
 		Name: p.Name, Network: process, Timeout: 4 * s.election, Memory: memory, Set: p.folderSet, Metrics: p.metrics,
 		Runtime: process, Listener: process.Listen(p.listensAt()), Dir: process.Dir(p.data.disk), Logger: s.log.With("on", p),
-		Identify: s.identify(p.data), EndMemory: p.machine.EndMemory,
+		Identify: s.identify(p.data), EndMemory: p.machine.EndMemory, IdleCores: s.idleCores,
 	})
 }
 
@@ -179,7 +180,7 @@ func (s *sim) runNode(p *program) error {
 		Runtime: process, Network: process, Listener: process.Listen(p.Name),
 		LogDir: watchedLog{process.Dir(p.data.disk), s, p}, StoreFS: &storeFS{FS: p.data.store, disk: p.data.disk}, StoreDir: storeDir,
 		Logger: slog.New(rebuildWatcher{Handler: s.log.Handler(), sim: s, program: p}).With("on", p), Sizes: s.sizes, TuneStore: s.tuneStore,
-		Loops: s.loops, Limits: s.limits, PaceStep: s.paceStep, Poison: true, NewPoller: p.machine.NewPoller,
+		Loops: s.loops, Limits: s.limits, Pace: host.PaceConfig{BusyRate: s.busyRate, Threads: s.loops, IdleCores: s.idleCores}, Poison: true, NewPoller: p.machine.NewPoller,
 		ReplicaFailed: func(err error) { s.replicaFailed(p, process, err) },
 	})
 }

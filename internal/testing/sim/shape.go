@@ -21,7 +21,7 @@ type shape struct {
 	mostNodes                           int // that it may grow to
 	shards, replicas, budget, objects   int
 	sizes                               replica.Sizes
-	loops, paceStep                     int
+	loops, busyRate                     int
 	limits                              frontend.Limits
 	// Most times are drawn in proportion to the election time-out.
 	election, rotateEvery      time.Duration
@@ -66,7 +66,7 @@ func (s *sim) drawShape() {
 	s.reshapes, s.splitsWithGrowth = s.Chance(0.5), s.Chance(0.15)
 	s.copiesFiles, s.anchorsRemember = s.Chance(0.5), s.Chance(0.8)
 	s.firstLevel = levelFor(s.Rand.Float64())
-	s.loops, s.paceStep = pick(s, 1, 2, 3), pick(s, 0, 4, 16)
+	s.loops, s.busyRate = pick(s, 1, 2, 3), pick(s, 0, 12, 48)
 	if conn := pick(s, 0, 3<<10, 8<<10, 32<<10); conn > 0 { // A few calls, or one alone, then use up a budget.
 		s.limits = frontend.Limits{Conn: conn, Name: conn * pick(s, 1, 2), Node: conn * pick(s, 2, 8), Floor: 3 << 10, Stall: s.elections(40, 200)}
 	}
@@ -144,4 +144,12 @@ func (s *sim) issue(id pki.Identity) *pki.Credentials {
 	credentials, err := s.issuer.Issue(id, machine.Epoch)
 	s.must(err)
 	return credentials
+}
+
+// idleCores is what a node or an anchor measures. Where nodes may count as busy it varies, so that rounds of every length come and go.
+func (s *sim) idleCores() float64 {
+	if s.busyRate == 0 {
+		return 1
+	}
+	return s.Rand.Float64()
 }

@@ -41,7 +41,7 @@ func Run(t *testing.T, body func(*Rig)) {
 		env := nodeenv.New(1, m, p, p, slog.New(slog.DiscardHandler))
 		defer env.Stop(nil)
 		body(&Rig{Env: env, Dir: p.Dir(world.NewDisk("log")), Loops: must.Get(frontend.Start(env.Ctx, env.Goroutines, frontend.Config{
-			Runtime: p, Loops: 1, Limits: frontend.DefaultLimits, Pace: host.NewPace(p, 0),
+			Runtime: p, Loops: 1, Limits: frontend.DefaultLimits, Pace: host.NewPace(p, host.PaceConfig{}),
 			NewHandler: func() frontend.Handler { return idleHandler{} },
 		}))})
 	})
