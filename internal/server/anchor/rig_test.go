@@ -32,6 +32,8 @@ type rig struct {
 	expiry  time.Duration // This is that of the anchors' memory.
 	// witnessed is nil unless the anchors keep witnesses. It lists the disks that they have run on.
 	witnessed []*machine.Disk
+	round     func() time.Duration // This is that of the nodes that start from now on.
+	busyCores float64              // Each anchor keeps so much of its core busy.
 }
 
 type server struct {
@@ -88,7 +90,7 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 	s.process = s.Start(pki.Identity{Role: pki.Anchor, Name: s.name}, func(p *machine.Process) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
-			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, Metrics: s.metrics,
+			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, Metrics: s.metrics, IdleCores: func() float64 { return 1 - r.busyCores },
 			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Remake: s.remakeMemory, Uptime: r.Now, Expiry: r.expiry},
 			EndMemory: func(location string) error {
 				if s.memoryDenied {
