@@ -42,6 +42,13 @@ func (n *node) relay(text string) {
 	n.set.Store(new(pb.Record), []*pb.Promise{{Term: 2}}, relayOf(text))
 }
 
+// leaveRoomForTwo stores so many records that only two more are sent before the anchors answer.
+func (n *node) leaveRoomForTwo() {
+	for range anchor.MaxUnderWay - 2 {
+		n.set.Store(new(pb.Record), []*pb.Promise{{Term: 2}})
+	}
+}
+
 // hasTaken checks all the relays that a node has taken so far.
 func (n *node) hasTaken(want string) {
 	n.t.Helper()
@@ -66,6 +73,7 @@ func TestALeaderTakesARelayOnceAMajorityHasPassedItOn(t *testing.T) {
 
 func TestARecordCarriesTheRelaysOfThoseThatAnAnchorSkips(t *testing.T) {
 	_, follower, leader := newRelayRig(t)
+	follower.leaveRoomForTwo()
 	for i := range 5 {
 		follower.relay(fmt.Sprint(i))
 	}
@@ -131,6 +139,7 @@ func TestAListenerReplacesConnectionsThatHaveDiedSilently(t *testing.T) {
 // The new map may have taken the replica's promise out of the record.
 func TestNoRelayGoesWithTheRecordOfAnotherMap(t *testing.T) {
 	_, follower, leader := newRelayRig(t)
+	follower.leaveRoomForTwo()
 	for _, text := range []string{"first", "second", "queued"} {
 		follower.relay(text)
 	}
