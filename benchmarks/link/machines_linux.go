@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"log"
 	"runtime"
 	"slices"
 	"time"
@@ -11,7 +10,8 @@ import (
 )
 
 // This file joins many machines whose round trip is short, so the link's own cost and jitter matter.
-// Each of a few threads serves some of the devices, and wakes only for a packet that arrives or is due.
+// Each of a few threads serves some of the devices. It spins while a packet is under way, since on a virtual machine
+// waking it would cost the sender more than the packet does. So it needs cores of its own.
 
 // joinMachines makes devices whose names end in 1, 2 and so on. The last byte of an address is its device's number.
 func joinMachines(count int) {
@@ -30,9 +30,7 @@ func joinMachines(count int) {
 // delayPackets passes on what some devices send. It never returns.
 func delayPackets(own []unix.PollFd, tuns *[256]int32, delay time.Duration) {
 	runtime.LockOSThread()
-	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0); err != nil {
-		log.Fatal(err)
-	}
+	var atOnce unix.Timespec
 	var underWay []packet
 	buffer := make([]byte, 1<<16)
 	for {
@@ -45,7 +43,7 @@ func delayPackets(own []unix.PollFd, tuns *[256]int32, delay time.Duration) {
 		}
 		var wait *unix.Timespec
 		if len(underWay) > 0 {
-			wait = new(unix.NsecToTimespec(int64(max(time.Until(underWay[0].due), 0))))
+			wait = &atOnce
 		}
 		if ready, _ := unix.Ppoll(own, wait, nil); ready <= 0 {
 			continue
