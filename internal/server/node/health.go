@@ -21,6 +21,7 @@ func (n *node) watchHealth() {
 	var groups [][]uint32
 	var usages []health.Usage
 	var processor processorUse
+	cores := cmp.Or(n.config.Cores, float64(runtime.GOMAXPROCS(0)))
 	for {
 		// The interval varies, or it could keep in step with the periods of a processor quota.
 		pause, began := host.Jitter(n.Election/health.IntervalsPerElection*4/3), n.Runtime.Elapsed()
@@ -33,11 +34,13 @@ func (n *node) watchHealth() {
 		}
 		now, sample := n.Runtime.Elapsed(), n.log.Sample()
 		if sample.Lateness = now - began - pause; n.Runtime == host.Real {
-			sample.Cores, sample.MaxCores = processor.measure(now), float64(min(runtime.NumCPU(), cmp.Or(n.config.Cores, runtime.GOMAXPROCS(0))))
-			sample.Busy = sample.Cores / sample.MaxCores
+			sample.Cores, sample.MaxCores = processor.measure(now), max(min(float64(runtime.NumCPU()), cores), 1)
+		}
+		if n.config.Cores > 0 {
+			sample.Busy = 1 - n.config.Pace.IdleCores()/cores
 		}
 		usages = n.shards.Usages(usages)
-		sample.Usages, sample.BusyRate = usages, float64(n.config.PaceStep)/2
+		sample.Usages, sample.BusyRate = usages, float64(n.config.Pace.BusyRate)/6
 		if m := n.Map(); m != known {
 			known, peers, groups = m, groupMates(m, n.ID), otherMembers(m, n.ID)
 		}

@@ -82,6 +82,8 @@ type Config struct {
 	Limits    frontend.Limits
 	Poison    bool
 	Pace      host.PaceConfig
+	// Cores is the node's share of its machine. It may be 0, and must be if Pace has no IdleCores.
+	Cores float64
 }
 
 // What all of a node's stores may keep in memory, and open.
