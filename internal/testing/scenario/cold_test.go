@@ -199,9 +199,9 @@ func TestACheckpointWaitsForTheRestOfAnEntry(t *testing.T) {
 	c.c.kill()
 	c.b.disk.ReadTime = time.Hour
 	release := c.b.disk.Stall()
-	for range 2 { // These two entries lie so far apart that the calls just after them gather in one.
-		c.RunFor(moment / 2)
+	for _, pause := range []time.Duration{2 * moment, moment / 10} { // Two entries lie so far apart that the calls just after them gather in one.
 		c.send(applianceID, c.a, resolveRequest(c.newID()))
+		c.RunFor(pause)
 	}
 	var closed []ledgerlock.Verdict
 	var closing []*exchange

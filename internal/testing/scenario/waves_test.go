@@ -86,7 +86,7 @@ func TestNoRunPassesAWaveThatHasNotReported(t *testing.T) {
 	w := newWaveRig(t, 6)
 	w.plan.Patience = 0
 	killRuns := func(most int) {
-		for steps := 10; steps < 3000; steps *= 2 {
+		for steps := 10; steps < 6000; steps *= 2 {
 			first, second, taken := w.newClient(), w.newClient(), 0
 			first.rollout(w.plan)
 			second.rollout(w.plan)
