@@ -106,6 +106,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [history-retention](history-retention.md): Dropping verdicts, so that replicas still decide alike.
 - [late-retention](late-retention.md): Catching up with a retention that is set late.
 - [dangling-pointers](dangling-pointers.md): Segments that were deleted while heads pointed into them.
+- [memory-outside-the-heap](memory-outside-the-heap.md): Why a build with cgo outgrew the manual's memory.
 - [evacuation](evacuation.md): One step that empties a segment, for retentions, moves and root keys.
 - [disk-reserve](disk-reserve.md): What a node does as its disk fills.
 - [copy-without-room](copy-without-room.md): Restarting a copy that has run out of space.

@@ -22,6 +22,9 @@ const (
 	// The garbage may always grow to leastRoom bytes, and to roomPerScanned times the bytes that a collection must scan.
 	leastRoom, roomPerScanned  = 512 << 20, 3
 	usualPercent, leastPercent = 100, 25
+	// Whatever it holds, a heap that could stay within heapBudget does, with budgetPerConnection more for each busy connection.
+	// With Pebble's cache, that makes the manual's 1.5 GiB.
+	heapBudget, budgetPerConnection = 1280 << 20, 30 << 10
 	// A busy node gets roomPerConnection for each connection, up to mostRoom. That keeps it within 1 GiB and 30 KiB a connection.
 	roomPerConnection, mostRoom = 48 << 10, 700 << 20
 )
@@ -33,7 +36,11 @@ func garbagePercent(live, scanned, busyConnections uint64) int {
 		return int(roomy)
 	}
 	percent := uint64(usualPercent)
-	for percent > leastPercent && live*percent/100 > max(leastRoom, roomPerScanned*scanned) {
+	room := max(leastRoom, roomPerScanned*scanned)
+	if budget := heapBudget + busyConnections*budgetPerConnection; live < budget {
+		room = min(room, budget-live)
+	}
+	for percent > leastPercent && live*percent/100 > room {
 		percent /= 2
 	}
 	return int(percent)

@@ -10,8 +10,15 @@ func TestOnlyALargeHeapOfContentsIsCollectedSooner(t *testing.T) {
 	const mib = 1 << 20
 	must.Equal(t, garbagePercent(450*mib, 20*mib, 0), 100)
 	must.Equal(t, garbagePercent(2000*mib, 900*mib, 0), 100) // Many connections make such a heap.
-	must.Equal(t, garbagePercent(900*mib, 20*mib, 0), 50)
+	must.Equal(t, garbagePercent(800*mib, 20*mib, 0), 50)
 	must.Equal(t, garbagePercent(8000*mib, 20*mib, 0), 25)
+}
+
+func TestAHeapThatCanStayWithinTheManualsMemoryDoes(t *testing.T) {
+	const mib = 1 << 20
+	for live := uint64(100 * mib); live <= 1024*mib; live += 4 * mib {
+		must.Equal(t, live+live*uint64(garbagePercent(live, live/2, 24))/100 <= 1281*mib, true)
+	}
 }
 
 func TestABusyNodeGetsRoomForEachConnectionUpToALimit(t *testing.T) {

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +20,23 @@ import (
 type Positions uint32
 
 func bitOf(at position) Positions { return 1 << (at % chunkRecords) }
+
+// positionSet holds positions by their chunks.
+type positionSet map[position]Positions
+
+func (s positionSet) add(at position)      { s[at.chunk()] |= bitOf(at) }
+func (s positionSet) remove(at position)   { s[at.chunk()] &^= bitOf(at) }
+func (s positionSet) has(at position) bool { return s[at.chunk()]&bitOf(at) != 0 }
+
+func (s positionSet) inOrder(yield func(position) bool) {
+	for _, chunk := range slices.Sorted(maps.Keys(s)) {
+		for left := s[chunk]; left != 0; left &= left - 1 {
+			if !yield(chunk + position(bits.TrailingZeros32(uint32(left)))) {
+				return
+			}
+		}
+	}
+}
 
 // Dropped returns the positions of a chunk that a sweep has passed, and that have neither contents nor a trace of damaged ones.
 func (m *mender) Dropped(chunk Chunk) (dropped Positions, err error) {

@@ -62,7 +62,7 @@ func (s *Store) splitOffDue() bool {
 func (s *Store) dropSplitOff(room int64) error {
 	lastKept := s.summary.lastKept
 	var step stretch
-	var gone map[position]Positions
+	var gone positionSet
 	err := s.db.lookUp(func(p *pebble.DB) error {
 		row, err := get(p, []byte{splitOffRow})
 		if err != nil {
@@ -116,10 +116,10 @@ func (s *Store) dropSplitOff(room int64) error {
 // pastRecords is a position that no record reaches.
 const pastRecords = position(math.MaxUint64) &^ (chunkRecords - 1)
 
-// receiptsAbove returns the receipts of the hashes above one, by their chunks, from a position up to one that it chooses.
+// receiptsAbove returns the receipts of the hashes above one, from a position up to one that it chooses.
 // Between the two, Pebble has about size bytes of contents at most.
-func receiptsAbove(p *pebble.DB, lastKept uint64, from position, size int64) (found map[position]Positions, to position, err error) {
-	found, to = map[position]Positions{}, pastRecords
+func receiptsAbove(p *pebble.DB, lastKept uint64, from position, size int64) (found positionSet, to position, err error) {
+	found, to = positionSet{}, pastRecords
 	read, measureAt := 0, 0
 	err = scan(p, from.key(recordsRow), to.key(recordsRow), func(key, row []byte) error {
 		chunk := positionIn(key)
@@ -135,7 +135,7 @@ func receiptsAbove(p *pebble.DB, lastKept uint64, from position, size int64) (fo
 		read += len(row)
 		return eachEncoded(key, row, 0, func(r *Encoded) {
 			if r.Kind == proof.Receipt && proof.Locate(r.Object) > lastKept {
-				found[chunk] |= bitOf(position(r.Position))
+				found.add(position(r.Position))
 			}
 		})
 	})
@@ -143,10 +143,9 @@ func receiptsAbove(p *pebble.DB, lastKept uint64, from position, size int64) (fo
 }
 
 // dropContents drops some contents in a stretch. It returns the segments that it has dropped pointers into, and whether it has deleted rows of contents.
-func dropContents(p *pebble.DB, b *pebble.Batch, within stretch, gone map[position]Positions) (lighter []wal.SegmentID, deleted bool, _ error) {
-	goes := func(at position) bool { return gone[at.chunk()]&bitOf(at) != 0 }
+func dropContents(p *pebble.DB, b *pebble.Batch, within stretch, gone positionSet) (lighter []wal.SegmentID, deleted bool, _ error) {
 	err := scan(p, within.from.key(contentsRow), within.to.key(contentsRow), func(key, _ []byte) error {
-		if !goes(positionIn(key)) {
+		if !gone.has(positionIn(key)) {
 			return nil
 		}
 		deleted = true
@@ -158,7 +157,7 @@ func dropContents(p *pebble.DB, b *pebble.Batch, within stretch, gone map[positi
 	err = scan(p, within.from.key(pointersRow), within.to.key(pointersRow), func(key, row []byte) error {
 		ps, err := parsePointers(positionIn(key), row)
 		before := len(ps.list)
-		ps.list = slices.DeleteFunc(ps.list, func(p pointer) bool { return goes(p.position) })
+		ps.list = slices.DeleteFunc(ps.list, func(p pointer) bool { return gone.has(p.position) })
 		if err != nil || len(ps.list) == before {
 			return err
 		}

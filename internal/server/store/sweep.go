@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A contents retention drops a version's contents some time after the next version has replaced it.
@@ -135,27 +136,55 @@ func (c *collector) sweep(r Retention, advice Advice) (swept bool, _ error) {
 
 // dropReplaced drops the rows of the contents that the receipts in a range replace. It returns which contents before the range's end stay.
 func dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) (func(position) bool, error) {
-	stays, gone := map[position]bool{}, map[position]bool{}
+	// Stays has the receipts in the range that none in it replaces. Gone has the earlier ones that it replaces.
+	stays, gone := positionSet{}, positionSet{}
 	err := scan(p, from.key(recordsRow), to.key(recordsRow), func(key, row []byte) error {
-		return eachRecord(key, row, func(r *Found) {
-			if !r.isLink() {
-				return
-			}
-			stays[r.position] = true
-			if delete(stays, r.previous); r.previous != 0 && r.previous < from {
-				gone[r.previous] = true
-				_ = b.Delete(r.previous.key(contentsRow), nil)
+		return eachLink(key, row, func(at, previous position) {
+			stays.add(at)
+			if previous >= from {
+				stays.remove(previous)
+			} else if previous != 0 {
+				gone.add(previous)
 			}
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
+	for at := range gone.inOrder { // Pebble takes sorted rows much faster.
+		_ = b.Delete(at.key(contentsRow), nil)
+	}
 	err = scan(p, from.key(contentsRow), to.key(contentsRow), func(key, _ []byte) error {
-		if stays[positionIn(key)] {
+		if stays.has(positionIn(key)) {
 			return nil
 		}
 		return b.Delete(key, nil)
 	})
-	return func(at position) bool { return at < from && !gone[at] || stays[at] }, err
+	return func(at position) bool { return at < from && !gone.has(at) || stays.has(at) }, err
+}
+
+// eachLink passes on the position of each link of a chain in a row of records, and that of the link before it, or 0.
+// It parses no statement, which would take a third of a sweep's time.
+func eachLink(key, row []byte, visit func(at, previous position)) error {
+	for in, at := wal.NewCursor(row), positionIn(key); in.More(); at++ {
+		back, body := position(in.Number()), in.Sized()
+		if !in.OK() {
+			return corrupt("a row of records is malformed")
+		} else if len(body) == 0 {
+			continue
+		}
+		if body[0] != byte(Missing) {
+			if _, statement := splitRecord(body); len(statement) == 0 {
+				return corrupt("a record is malformed")
+			} else if proof.Kind(statement[0]) != proof.Receipt {
+				continue
+			}
+		}
+		if back == 0 {
+			visit(at, 0)
+		} else {
+			visit(at, at-back)
+		}
+	}
+	return nil
 }
