@@ -40,24 +40,30 @@ func (c *byteCounter) relay(listener net.Listener, address string) {
 	}
 }
 
-func TestAnEditCostsAnAgentLittleWithItsReport(t *testing.T) {
-	t.Parallel()
-	var link byteCounter
+// start returns a cluster of one node behind the counter, and the option by which a client avoids that.
+func (c *byteCounter) start(t *testing.T) (cluster, ledgerlock.Option) {
 	var node string
-	c := start(t, local.Options{Nodes: 1, Advertise: func(name, listen string) (string, error) {
+	started := start(t, local.Options{Nodes: 1, Advertise: func(name, listen string) (string, error) {
 		if name != "node-1" {
 			return listen, nil
 		}
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { _ = listener.Close() })
 		node = listen
-		go link.relay(listener, listen)
+		go c.relay(listener, listen)
 		return listener.Addr().String(), nil
 	}})
-	a, contents := c.appliance("config"), incompressible(200_000)
-	a.operator = c.client(ledgerlock.WithCompression(), ledgerlock.WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+	return started, ledgerlock.WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", node)
-	}))
+	})
+}
+
+func TestAnEditCostsAnAgentLittleWithItsReport(t *testing.T) {
+	t.Parallel()
+	var link byteCounter
+	c, direct := link.start(t)
+	a, contents := c.appliance("config"), incompressible(200_000)
+	a.operator = c.client(ledgerlock.WithCompression(), direct)
 	startAgent := func() *command {
 		return a.spawn("agent", a.object, "--file", a.file, "--report", "status", "--compress")
 	}

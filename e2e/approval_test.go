@@ -10,9 +10,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
@@ -187,4 +189,43 @@ func TestApproversSeeTheRealChange(t *testing.T) {
 	unpacked := s.fresh()
 	s.run(ok, "get", "s/2", "--unpack", unpacked, "--trust", s.trust)
 	s.sign(s.propose(unpacked, "--match", "s/2"), "bob").says("the contents stay the same", "made later")
+}
+
+func TestAnApprovedEditOfABundleCostsLittleEvenAfterARestart(t *testing.T) {
+	t.Parallel()
+	var link byteCounter
+	c, direct := link.start(t)
+	a, s := c.appliance("s/1"), newSigners(c.admin())
+	a.operator = c.client(ledgerlock.WithCompression(), direct)
+	contents := incompressible(200_000)
+	out := newTree(t, map[string]string{"s/1/large": string(contents)})
+	var versions []string
+	for i := range 7 {
+		out.write("s/1/main", fmt.Sprint("mtu = ", i))
+		out.write(fmt.Sprintf("s/x%d/main", i), "another object")
+		dir := s.propose("--from", out.dir, "--match", "s/*", "--all")
+		for _, name := range []string{"ann", "bob"} {
+			s.sign(dir, name, "--offline", "--accept-unseen")
+		}
+		versions = append(versions, textOf(s.pack(dir)+"/s/1"))
+	}
+	flags := []string{"agent", a.object, "--dir", a.file, "--trust", s.trust, "--report", "status", "--compress"}
+	agent := a.spawn(flags...)
+	var costs []int64
+	for i, version := range versions {
+		if i == len(versions)-1 {
+			agent.terminate()
+			a.spawn(flags...)
+		}
+		applied := fmt.Sprintf(`"status":"applied","version":%d,`, a.commit(version).Receipt.Version)
+		eventually(t, "the agent reports the edit", func() bool {
+			report, _ := a.operator.Get(patient(t), "status")
+			return strings.Contains(string(report.Contents), applied)
+		})
+		costs = append(costs, link.Swap(0))
+	}
+	// A busy machine adds pings and repeats to some, and a start has several handshakes.
+	if t.Log("the versions cost", costs); costs[0] < 200_000 || slices.Min(costs[1:]) > 4000 || slices.Max(costs[1:]) > 100_000 {
+		t.Fail()
+	}
 }
