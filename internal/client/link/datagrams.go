@@ -34,7 +34,7 @@ type datagrams struct {
 
 	pending    []*Call // These are owed a reply. The oldest is first. Invariant: there are none while the path is unproven.
 	gate       gate
-	gateTag    uint64        // The node calls the client back under the tag of the last reply that named a queue.
+	patienceMs uint32        // The last call with a deadline had this much time. Pings say so too, since a node names its queue only to the impatient.
 	ended      endedCall     // This call has ended without its reply, which may yet be a refusal.
 	signers    []uint64      // The client has the certificates of these. The latest is first.
 	busyUntil  time.Duration // Until then the client is busy.
@@ -53,6 +53,9 @@ func (p *Pool) takesDatagram(w *Call, now time.Duration) bool {
 		return false
 	}
 	p.reviewTicket(now)
+	if w.tries == 0 && !w.deadline.IsZero() {
+		g.patienceMs = p.patienceOf(w)
+	}
 	small := !w.needsTLS && (w.commit != nil || w.request.GoesByDatagram()) && w.size < datagram.MaxParts*datagram.MaxSize
 	switch {
 	case !small || w.request.GetRead().GetContents() && now < g.largeUntil:
@@ -216,7 +219,9 @@ func (p *Pool) sendCopy(w *Call, now time.Duration) {
 	w.copies++
 	w.resendAt = now + g.path.resendAfter(w.copies)
 	request.Tag, request.SentMs, request.CiphertextOf, request.PatienceMs = 0, 0, 0, p.patienceOf(w)
-	request.WouldMove = w.asksForSlot
+	if request.WouldMove = w.asksForSlot; request.GetPing() != nil {
+		request.PatienceMs = g.patienceMs
+	}
 	padding := max(w.padding, minPadding)
 	if request.GetRead().GetContents() {
 		padding = max(padding, datagram.MaxSize)
@@ -271,7 +276,7 @@ func (p *Pool) tellByDatagram(request *pb.Request) {
 // expects reports whether a tag is that of something which the client has sent, and still waits for.
 // Any other reply may be a replay, and so says nothing, not even the time.
 func (g *datagrams) expects(f *flow, tag uint64) bool {
-	return !f.closed && tag != 0 && (tag == f.tag || tag == g.gateTag || tag == g.ended.tag || g.callWith(tag) != nil)
+	return !f.closed && tag != 0 && (tag == f.tag || tag == g.ended.tag || g.callWith(tag) != nil)
 }
 
 func (g *datagrams) callWith(tag uint64) *Call {
@@ -292,8 +297,11 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 	w := g.callWith(tag)
 	g.heardAt = now
 	switch {
-	case w == nil && tag != f.tag:
-		p.takeLateReply(f, tag, reply, now)
+	case w == nil && tag != f.tag: // This answers a call that has ended.
+		if g.ended.tag = 0; f == g.own {
+			p.hearByDatagram(f, tag, reply, now)
+			p.judgeService(reply, now)
+		}
 	case reply.NeedsTicket:
 		p.dropTicket(now)
 	case reply.WrongDateMs != 0:
@@ -307,19 +315,6 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 		p.sendOverTLS(w)
 	default:
 		p.settleDatagram(f, w, reply, now)
-	}
-}
-
-// takeLateReply takes the node's call back, or its answer to a call that has ended.
-func (p *Pool) takeLateReply(f *flow, tag uint64, reply *pb.Reply, now time.Duration) {
-	g := p.grams
-	if tag == g.gateTag && reply.QueueEnded {
-		g.gateTag, g.path.queue = 0, 0
-		g.gate.open()
-	} else if tag == g.ended.tag && f == g.own {
-		g.ended.tag = 0
-		p.hearByDatagram(f, tag, reply, now)
-		p.judgeService(reply, now)
 	}
 }
 
@@ -433,9 +428,7 @@ func (p *Pool) hearByDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Dur
 		p.probe(f, now)
 	}
 	g.path.described(now, time.Duration(reply.QueueMs)*time.Millisecond, time.Duration(reply.BusyForMs)*time.Millisecond)
-	if p.noteQueue(&g.gate, reply, tag, now); reply.QueueMs != 0 {
-		g.gateTag = tag
-	}
+	p.noteQueue(&g.gate, reply, tag, now)
 	if reply.SlowNode && p.leaver.leaves(now) {
 		p.leaveNode(now)
 	}

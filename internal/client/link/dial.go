@@ -76,6 +76,9 @@ func (p *Pool) startRound(first bool) {
 	if !s.triedHome && p.homes != nil {
 		s.home = p.homes.Home(p.homeKey)
 	}
+	if g := p.grams; first && g != nil && g.path.mayResend() && g.address != s.avoid { // That node is known to be alive.
+		s.home, s.triedHome = g.address, false
+	}
 	s.startRound(p.rt.Elapsed(), first, p.slowAddress())
 	p.act()
 }

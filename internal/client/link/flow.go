@@ -180,7 +180,7 @@ func (p *Pool) readFlow(f *flow, socket transport.Flow) {
 	}
 }
 
-// openDatagram returns what a flow has received, if that is authentic and expected.
+// openDatagram returns what a flow has received, if that is authentic, and is expected or may be a call back.
 func (p *Pool) openDatagram(f *flow, received []byte, err error) (part datagram.Part, ok bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -196,7 +196,7 @@ func (p *Pool) openDatagram(f *flow, received []byte, err error) (part datagram.
 	if errors.Is(err, datagram.ErrUnknownKey) && (len(g.pending) > 0 || f.tag != 0) {
 		p.noteUnknownKey(f)
 	}
-	return part, err == nil && g.expects(f, part.Tag)
+	return part, err == nil && (g.expects(f, part.Tag) || g.gate.queue != 0)
 }
 
 // noteUnknownKey takes a node's refusal of the ticket. Anyone may have sent that, and one node may be behind, so another is asked first.
@@ -217,9 +217,14 @@ func (p *Pool) takeDatagram(f *flow, tag uint64, reply *pb.Reply) {
 	p.learn(reply.Hello.GetNodes())
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := p.rt.Elapsed()
-	p.reviewHolder(f, reply, now)
-	p.deliverDatagram(f, tag, reply, now)
+	switch g, now := p.grams, p.rt.Elapsed(); {
+	case reply.QueueEnded && f == g.own: // This may have the tag of any earlier call. A replay would only let a write through.
+		g.path.described(now, 0, 0)
+		g.gate.open()
+	case g.expects(f, tag) && !reply.QueueEnded:
+		p.reviewHolder(f, reply, now)
+		p.deliverDatagram(f, tag, reply, now)
+	}
 }
 
 // probe sends a ping that fills a datagram, and whose pong does too.
@@ -228,10 +233,7 @@ func (p *Pool) probe(f *flow, now time.Duration) {
 		f.tag, f.copies = newTag(), 0
 	}
 	f.copies, f.probedAt = f.copies+1, now
-	request := &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{WantsPadding: true}}}
-	if pending := p.grams.pending; len(pending) > 0 {
-		request.PatienceMs = p.patienceOf(pending[0])
-	}
+	request := &pb.Request{PatienceMs: p.grams.patienceMs, Call: &pb.Request_Ping{Ping: &pb.Ping{WantsPadding: true}}}
 	p.sendDatagrams(f, f.tag, request, datagram.MaxSize, now)
 }
 
@@ -270,9 +272,13 @@ func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 		return
 	}
 	if !own {
+		if c := p.main; c != nil && c.address == g.address && c.address != f.address && g.path.outlasts(c.heardAt()) && len(c.pending) == 0 {
+			c.doubt = errSilent
+			p.drop(c, errSilent) // The next call that needs a connection would only wait for that one too.
+		}
 		g.own, g.other, g.address = f, g.own, f.address
 		g.gate.open()
-		g.trouble, g.favourite, g.gateTag = nil, favourite{}, 0
+		g.trouble, g.favourite = nil, favourite{}
 		if g.restUntil = now; f.rescues {
 			g.restUntil += shunFor
 		}

@@ -118,12 +118,13 @@ func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake 
 	return h
 }
 
-// gateFor returns the gate of the way that a small write would take, or nil. A large one may find only the connection's closed.
+// gateFor returns the gate of the way that a small write would take, or nil. If the client uses both ways, that is the one with the later word.
 func (p *Pool) gateFor(object string, now time.Duration) (*gate, *conn) {
-	if p.usesDatagrams() && !p.isBusy(now) && p.grams.gate.closedAt != 0 {
+	c := cmp.Or(p.routes.pick(proof.Locate(object)), p.main)
+	if p.usesDatagrams() && (c == nil || !p.isBusy(now) && p.grams.heardAt >= c.heardAt()) {
 		return &p.grams.gate, nil
 	}
-	if c := cmp.Or(p.routes.pick(proof.Locate(object)), p.main); c != nil {
+	if c != nil {
 		return &c.gate, c
 	}
 	return nil, nil

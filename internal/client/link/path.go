@@ -127,7 +127,7 @@ func (p *path) quiet(now time.Duration) time.Duration {
 }
 
 func (p *path) pongWait() time.Duration {
-	return minProbeWait<<p.timing.alarms + p.timing.roundTrip*3/2 + 4*p.timing.lag
+	return minProbeWait + p.timing.roundTrip*3/2 + 4*p.timing.lag
 }
 
 // resendAfter is how long to wait for the reply to a call that has been sent so often.
@@ -175,8 +175,6 @@ func (p *path) answered(since time.Duration, callsLeft bool) (resend bool) {
 func (p *path) ponged(now time.Duration, own, callsLeft bool) (resend bool) {
 	if p.pongs++; !own {
 		p.pongs, p.busyUntil, p.queue = 0, 0, 0
-	} else if p.unanswered >= 2 {
-		p.timing.alarmed() // The node was only slow.
 	}
 	return p.recover(now, callsLeft)
 }
@@ -186,6 +184,11 @@ func (p *path) recover(since time.Duration, callsLeft bool) (wasDark bool) {
 	p.restart(since, callsLeft)
 	p.pace.answered()
 	return wasDark
+}
+
+// outlasts reports whether the client's own node has left a probe unanswered, and has been silent on a connection for as long.
+func (p *path) outlasts(heardAt time.Duration) bool {
+	return p.unanswered >= 2 && heardAt < p.owedSince
 }
 
 // losesTo reports whether a connection that was last heard at some time shows that only datagrams fail.

@@ -77,7 +77,7 @@ func TestRandomEventsLeaveAPathThatStillNoticesSilence(t *testing.T) {
 			continue
 		}
 		p.sent(now)
-		const bound = maxBusy + maxQuiet + 2*minProbeWait<<maxAlarms + 4*time.Second
+		const bound = maxBusy + maxQuiet + 2*minProbeWait + 4*time.Second
 		if p.silence(now, now+bound, func(time.Duration, step) {}); p.stage != dark {
 			t.Fatalf("seed %d: after %v of silence the path is %+v", seed, bound, p)
 		}

@@ -399,7 +399,7 @@ func (p *Pool) closeIdle(now time.Duration) time.Duration {
 	if left := max(g.neededUntil, c.usedAt+linger) - now; left > 0 {
 		return left
 	}
-	if len(c.pending) > 0 || g.asking == c || c.gate.queue != 0 || g.path.stage == dark {
+	if len(c.pending) > 0 || g.asking == c || g.path.stage == dark {
 		return min(now-c.usedAt, idleAfter)
 	}
 	p.letGo(errIdle)

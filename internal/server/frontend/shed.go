@@ -101,7 +101,7 @@ func (l *loop) shed(r *received) bool {
 		left = min(left, patience/2)
 	}
 	switch wait := l.answers.queueTime(); {
-	case patience == 0 || wait < left || c.account.key.role != pki.Client:
+	case patience == 0 || wait < left || c.account.key.role != pki.Client || r.Request.GetPing() != nil:
 		return false
 	case left <= 0:
 		if r.visit != nil {

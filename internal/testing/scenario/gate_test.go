@@ -217,7 +217,7 @@ func (c *cluster) heldWrite(timeout time.Duration) (*impatientClient, *timedWrit
 }
 
 func TestAHeldWriteSendsNothingUntilItIsCalledBack(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	k, w := c.heldWrite(4 * time.Second)
 	sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
 	must.Equal(t, c.RunUntil(2*time.Second, w.hasEnded), false)
@@ -234,7 +234,7 @@ func TestCloseEndsAHeldWriteAtOnce(t *testing.T) {
 		"its node was killed too late": func(c *cluster) { c.a.kill() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
+			c := newCluster(t).overTLS()
 			k, w := c.heldWrite(4 * time.Second)
 			c.RunFor(3100 * time.Millisecond)
 			before(c)
@@ -256,7 +256,7 @@ func TestAHeldWriteLeavesANodeThatHasFallenSilent(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
+			c := newCluster(t).overTLS()
 			k, w := c.heldWrite(4 * time.Second)
 			silence(c, k)
 			lost := c.Now()
@@ -269,7 +269,7 @@ func TestAHeldWriteLeavesANodeThatHasFallenSilent(t *testing.T) {
 }
 
 func TestAGateDoesNotStayClosedThroughALongOverload(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	k, w := c.heldWrite(2 * time.Second)
 	must.Equal(t, c.RunUntil(patience, w.endedAtGate), true)
 	k.keepWriting()

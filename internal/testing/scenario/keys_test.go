@@ -114,7 +114,7 @@ func TestAShardThatMissedRotationsCatchesUpWithoutAClosure(t *testing.T) {
 	const period = 2 * time.Second
 	for _, emergency := range []bool{false, true} {
 		t.Run(fmt.Sprint("emergency ", emergency), func(t *testing.T) {
-			c := newClusterWithControlApart(t, period)
+			c := newClusterWithControlApart(t, period).overTLS() // A node serves no datagrams until it has caught up with the control group.
 			k := c.connected()
 			session := k.open()
 			each(c.nodes[:3], (*server).kill)

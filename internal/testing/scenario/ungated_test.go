@@ -41,7 +41,7 @@ func TestAnOverloadLeavesNoRareImpatientWriterInDoubt(t *testing.T) {
 }
 
 func TestAnOverloadLeavesNoWriterInDoubtThatCancelsWithoutADeadline(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	crowd := c.newImpatientClient("crowd", c.a, time.Second)
 	get(crowd.client, crowd.NewID)
 	k := c.newImpatientClient("rare", c.a, time.Second)

@@ -26,7 +26,7 @@ func TestReadThatWasGivenUpIsNotAnswered(t *testing.T) {
 			k.process.Kill()
 		},
 	} {
-		c := newCluster(t)
+		c := newCluster(t).overTLS()
 		c.ends(c.newClient().put(strings.Repeat("x", size)), "v1")
 		k := c.newClientOf([]string{"b"}, applianceID, c.NewDisk("state"))
 		k.open()
