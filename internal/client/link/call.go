@@ -48,6 +48,7 @@ type Call struct {
 	// It guards these too. They are for a try that goes as datagrams.
 	byDatagram  bool // It is among the pending ones.
 	tag         uint64
+	copiedAt    time.Duration // Its last copy was sent then.
 	resendAt    time.Duration
 	padding     int  // Its reply needs a request of this size.
 	needsTLS    bool // Datagrams won't do for it.

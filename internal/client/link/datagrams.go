@@ -217,7 +217,7 @@ func (g *datagrams) wakeCalls() {
 func (p *Pool) sendCopy(w *Call, now time.Duration) {
 	g, request := p.grams, w.request
 	w.copies++
-	w.resendAt = now + g.path.resendAfter(w.copies)
+	w.copiedAt, w.resendAt = now, now+g.path.resendAfter(w.copies)
 	request.Tag, request.SentMs, request.CiphertextOf, request.PatienceMs = 0, 0, 0, p.patienceOf(w)
 	if request.WouldMove = w.asksForSlot; request.GetPing() != nil {
 		request.PatienceMs = g.patienceMs

@@ -290,6 +290,10 @@ func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 	wasDark := g.path.ponged(now, own, len(g.pending) > 0)
 	if wasDark || !own && f.rescues {
 		p.resendAll(now)
+	} else if reply.QueueMs == 0 && reply.BusyForMs == 0 { // However slow earlier calls were, nothing holds these up now.
+		for _, w := range g.pending {
+			w.resendAt = min(w.resendAt, w.copiedAt+g.path.leastResend(w.copies))
+		}
 	}
 	if own || len(g.pending) == 0 {
 		g.closeOther()

@@ -140,6 +140,11 @@ func (p *path) resendAfter(copies int) time.Duration {
 	return max(wait, p.timing.roundTrip*3/2) + host.Jitter(wait/4) - wait/8
 }
 
+// leastResend is resendAfter by the round trip alone.
+func (p *path) leastResend(copies int) time.Duration {
+	return min(minResend<<min(max(copies-1, 0), 3), maxResend) + p.timing.roundTrip*3/2
+}
+
 // mayResend is false while a probe is unanswered. More copies would only add to whatever has lost that.
 func (p *path) mayResend() bool { return p.stage == working && p.unanswered == 0 }
 
