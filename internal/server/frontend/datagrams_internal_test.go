@@ -149,7 +149,7 @@ func TestPingsAndResolvesGoAheadOfWaitingCommits(t *testing.T) {
 	r.answerAll()
 	r.crowd(3*maxBegun, aResolve)
 	r.turn(0)
-	must.Equal(t, len(slices.DeleteFunc(r.begun, func(c *call.Call) bool { return c.Request.GetCommit() == nil })), leastWrites)
+	must.Equal(t, len(slices.DeleteFunc(r.begun, func(c *call.Call) bool { return c.Request.GetCommit() == nil })), maxBegun/writesOneIn)
 }
 
 func TestALineOfDatagramsClosesGatesUntilItHasEnded(t *testing.T) {
@@ -171,6 +171,31 @@ func TestALineOfDatagramsClosesGatesUntilItHasEnded(t *testing.T) {
 	must.Equal(t, first.heard()[1].QueueEnded && first.heard()[1].Tag == 1, true)
 	must.Equal(t, len(last.heard()), 0)
 	must.Equal(t, r.l.port.dropped[expired].Load(), maxBegun)
+	r.holdsNothing(t)
+}
+
+func TestCallsThatGetNoAnswerHoldTheWindowOnlyForAMoment(t *testing.T) {
+	r := newPortRig(DefaultLimits)
+	r.crowd(3*crowdOfCalls, commitOf(10, 0))
+	beginsIn := func(d time.Duration) int {
+		before := len(r.begun)
+		for range 10 {
+			r.turn(d / 10)
+		}
+		return len(r.begun) - before
+	}
+	must.Equal(t, beginsIn(leaseTime), crowdOfCalls)
+	stuck := r.begun
+	r.begun = stuck[:10]
+	r.answerAll()
+	must.Equal(t, beginsIn(0), 10)
+	must.Equal(t, beginsIn(leaseTime+leaseTime/2) >= crowdOfCalls-10, true)
+	r.begun = append(r.begun, stuck[10:]...)
+	for len(r.begun) > 0 {
+		r.answerAll()
+		r.turn(0)
+	}
+	must.Equal(t, r.l.port.places, [2]int{})
 	r.holdsNothing(t)
 }
 

@@ -11,8 +11,8 @@ import (
 // which costs the node nothing, and leaves nobody in doubt. Whenever it has caught up, it calls a few of them back, oldest first.
 // See journal/shedding-late-calls.md.
 
-// A loop calls back so many clients in each such time.
-const callsBack, callBackEvery = 16, time.Millisecond
+// A loop calls back so many clients in each such time. One that reads in rounds makes up for maxCatchUp of those.
+const callsBack, callBackEvery, maxCatchUp = 16, time.Millisecond, 8
 
 // maxTold bounds the list. The gates of any further clients open by themselves in the end.
 const maxTold = 1 << 16
@@ -51,11 +51,15 @@ func (l *loop) markQueue(to gated, c *caller, reply *pb.Reply) {
 
 // callBack follows each turn's reading.
 func (l *loop) callBack() {
-	if len(l.told) == 0 || l.now < l.nextCallBack || l.behind || l.answers.queueTime() >= shortRotation {
+	if len(l.told) == 0 || l.behind || l.answers.queueTime() >= shortRotation {
+		l.nextCallBack = l.now + callBackEvery
+	}
+	if l.now < l.nextCallBack {
 		return
 	}
+	due := callsBack * min(1+int((l.now-l.nextCallBack)/callBackEvery), maxCatchUp)
 	l.nextCallBack = l.now + callBackEvery
-	for called := 0; called < callsBack && len(l.told) > 0; {
+	for called := 0; called < due && len(l.told) > 0; {
 		c := l.told[0]
 		l.told[0], l.told = nil, l.told[1:]
 		if c.callBack() {

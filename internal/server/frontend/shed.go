@@ -83,7 +83,7 @@ func endsDoubt(request *pb.Request) bool { return request.GetResolve() != nil ||
 // timeLeft is the most that the caller of a call that is being begun will still wait.
 func (l *loop) timeLeft(r *received, patience time.Duration) time.Duration {
 	if r.visit != nil {
-		return patience - max(l.now-r.sentAt, 0)
+		return patience - max(l.now-r.sentAt, 0) - min(patience/8, windowTime/2) // Queues behind the loop are only estimated.
 	}
 	left := patience - r.conn.unread.leastAge(r.Request, l.now)
 	r.lateAt = r.conn.unread.lateAt(l.now, left, patience)

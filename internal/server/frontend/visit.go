@@ -120,7 +120,7 @@ func (l *loop) newCall(v *visit, first *datagram.Part) *received {
 		return nil
 	}
 	r := newReceived(&v.caller)
-	r.visit, r.charge, r.back = v, charge, wayBack{tag: first.Tag}
+	r.visit, r.lease, r.charge, r.back = v, 0, charge, wayBack{tag: first.Tag}
 	v.held += charge
 	v.calls = append(v.calls, taggedCall{first.Tag, r})
 	if first.Count > 1 {

@@ -6,14 +6,21 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// The calls that have come as datagrams wait here until a turn has room for them. That is what a rotation is to connections:
+// The calls that have come as datagrams wait here until the loop has room for them. That is what a rotation is to connections:
 // its length goes into the replies, and closes the clients' gates (gate.go).
+//
+// Behind the loop, a queue would be seen only once its calls had returned, and none could be dropped or passed.
+// So a loop has only a window of these calls under way: enough to keep the node busy, and few enough to be answered soon.
 
 const (
 	// A turn begins at most maxBegun of them, so that the other nodes' connections are read every few milliseconds.
 	maxBegun = 2 * maxEvents
-	// While both lines wait, new writes still get this many of those.
-	leastWrites = maxBegun / 4
+	// While both lines wait, new writes still get one in so many places.
+	writesOneIn = 4
+	// The window has as many places as the loop has lately answered calls in windowTime, and at least crowdOfCalls.
+	windowTime = 100 * time.Millisecond
+	// A call gives its place up after one to two of these. Otherwise those for a shard without a leader would stop all others.
+	leaseTime = 150 * time.Millisecond
 	// maxWaiting bounds each line.
 	maxWaiting = 1 << 15
 )
@@ -23,6 +30,11 @@ type waiting struct {
 	endingDoubt, writing line
 	// delay is how long the oldest of them has waited, or 0 if none does.
 	delay time.Duration
+	// places counts the calls that have been begun, and not answered, in this lease and in the one before, by its lowest bit.
+	places    [2]int
+	lease     uint64
+	leaseEnds time.Duration
+	begun     uint
 }
 
 // line is some calls, oldest first.
@@ -59,15 +71,40 @@ func (w *waiting) enqueue(r *received) {
 
 func (w *waiting) any() bool { return w.endingDoubt.len()+w.writing.len() > 0 }
 
-// beginWaiting gives the waiting calls their share of a turn.
-func (l *loop) beginWaiting() {
-	w := &l.port.waiting
-	first := min(w.endingDoubt.len(), maxBegun-min(w.writing.len(), leastWrites))
-	for range first {
-		l.begin(w.endingDoubt.take())
+// freePlaces returns how many more calls the window has room for.
+func (l *loop) freePlaces() int {
+	w, size := &l.port.waiting, crowdOfCalls
+	if l.now >= w.leaseEnds {
+		w.lease, w.leaseEnds = w.lease+1, l.now+leaseTime
+		w.places[w.lease%2] = 0
 	}
-	for range min(w.writing.len(), maxBegun-first) {
-		l.begin(w.writing.take())
+	if between := l.answers.between; between > 0 {
+		size = max(size, int(windowTime/between))
+	}
+	return max(size-w.places[0]-w.places[1], 0)
+}
+
+// leave takes a call that has been answered out of the window. A ping has never had a place.
+func (w *waiting) leave(r *received) {
+	if r.lease != 0 && r.lease+1 >= w.lease {
+		w.places[r.lease%2]--
+	}
+}
+
+// beginWaiting gives the waiting calls their share of a turn. It reports whether the next turn could begin more at once.
+func (l *loop) beginWaiting() (more bool) {
+	w := &l.port.waiting
+	free := l.freePlaces()
+	n := min(free, maxBegun, w.endingDoubt.len()+w.writing.len())
+	for range n {
+		q := &w.endingDoubt
+		if w.begun++; q.len() == 0 || w.begun%writesOneIn == 0 && w.writing.len() > 0 {
+			q = &w.writing
+		}
+		r := q.take()
+		r.lease = w.lease
+		w.places[w.lease%2]++
+		l.begin(r)
 	}
 	w.delay = 0
 	for _, q := range [...]*line{&w.endingDoubt, &w.writing} {
@@ -75,4 +112,5 @@ func (l *loop) beginWaiting() {
 			w.delay = max(w.delay, l.now-q.calls[q.first].sentAt)
 		}
 	}
+	return n < free && w.any()
 }

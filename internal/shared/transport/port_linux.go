@@ -20,8 +20,8 @@ import (
 // an address for each. So a port makes the two system calls itself.
 
 const (
-	// portMemory is how much the system should hold for a port: about 3,600 full datagrams.
-	portMemory = 8 << 20
+	// portMemory is how much the system should hold for a port: about 14,000 full datagrams, or 150 ms of an overload.
+	portMemory = 32 << 20
 	// maxPortSockets bounds the sockets with which a port makes up that memory, where net.core.rmem_max is low.
 	maxPortSockets = 16
 )
