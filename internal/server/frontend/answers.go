@@ -87,7 +87,7 @@ func (l *loop) answer(v *visit, r *received, reply *pb.Reply) {
 
 // markPortBusy is markBusy for a datagram.
 func (l *loop) markPortBusy(v *visit, reply *pb.Reply) {
-	reply.BusyForMs = milliseconds(patienceFor(l.port.delay))
+	reply.BusyForMs = milliseconds(patienceFor(l.portQueue()))
 	l.markQueue(v, &v.caller, reply)
 }
 

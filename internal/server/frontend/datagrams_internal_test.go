@@ -176,7 +176,7 @@ func TestALineOfDatagramsClosesGatesUntilItHasEnded(t *testing.T) {
 
 func TestCallsThatGetNoAnswerHoldTheWindowOnlyForAMoment(t *testing.T) {
 	r := newPortRig(DefaultLimits)
-	r.crowd(3*crowdOfCalls, commitOf(10, 0))
+	r.crowd(3*leastWindow, commitOf(10, 0))
 	beginsIn := func(d time.Duration) int {
 		before := len(r.begun)
 		for range 10 {
@@ -184,12 +184,12 @@ func TestCallsThatGetNoAnswerHoldTheWindowOnlyForAMoment(t *testing.T) {
 		}
 		return len(r.begun) - before
 	}
-	must.Equal(t, beginsIn(leaseTime), crowdOfCalls)
+	must.Equal(t, beginsIn(leaseTime), leastWindow)
 	stuck := r.begun
 	r.begun = stuck[:10]
 	r.answerAll()
 	must.Equal(t, beginsIn(0), 10)
-	must.Equal(t, beginsIn(leaseTime+leaseTime/2) >= crowdOfCalls-10, true)
+	must.Equal(t, beginsIn(leaseTime+leaseTime/2) >= leastWindow-10, true)
 	r.begun = append(r.begun, stuck[10:]...)
 	for len(r.begun) > 0 {
 		r.answerAll()

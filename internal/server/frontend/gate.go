@@ -38,7 +38,7 @@ type gate struct {
 
 // markQueue sees each reply, and each notice that the loop is behind.
 func (l *loop) markQueue(to gated, c *caller, reply *pb.Reply) {
-	g, queue := &c.gate, max(l.rotation, l.port.delay)+l.answers.queueTime()
+	g, queue := &c.gate, max(l.rotation+l.answers.queueTime(), l.portQueue())
 	patience := time.Duration(g.patienceMs) * time.Millisecond
 	g.closed = queue >= shortRotation && patience > 0 && patience < pb.PatientQueues*queue && c.account.key.role == pki.Client
 	if reply.QueueMs = 0; !g.closed {

@@ -17,8 +17,8 @@ const (
 	maxBegun = 2 * maxEvents
 	// While both lines wait, new writes still get one in so many places.
 	writesOneIn = 4
-	// The window has as many places as the loop has lately answered calls in windowTime, and at least crowdOfCalls.
-	windowTime = 100 * time.Millisecond
+	// The window has as many places as the loop has lately answered calls in windowTime, and at least leastWindow.
+	windowTime, leastWindow = 100 * time.Millisecond, 512
 	// A call gives its place up after one to two of these. Otherwise those for a shard without a leader would stop all others.
 	leaseTime = 150 * time.Millisecond
 	// maxWaiting bounds each line.
@@ -73,7 +73,7 @@ func (w *waiting) any() bool { return w.endingDoubt.len()+w.writing.len() > 0 }
 
 // freePlaces returns how many more calls the window has room for.
 func (l *loop) freePlaces() int {
-	w, size := &l.port.waiting, crowdOfCalls
+	w, size := &l.port.waiting, leastWindow
 	if l.now >= w.leaseEnds {
 		w.lease, w.leaseEnds = w.lease+1, l.now+leaseTime
 		w.places[w.lease%2] = 0
@@ -82,6 +82,14 @@ func (l *loop) freePlaces() int {
 		size = max(size, int(windowTime/between))
 	}
 	return max(size-w.places[0]-w.places[1], 0)
+}
+
+// portQueue estimates how long a new datagram would wait for its answer. It is 0 unless it would have to wait for a place.
+func (l *loop) portQueue() time.Duration {
+	if !l.port.any() {
+		return 0
+	}
+	return l.port.delay + min(l.answers.each, 2*leaseTime)
 }
 
 // leave takes a call that has been answered out of the window. A ping has never had a place.
