@@ -161,7 +161,7 @@ func TestALineOfDatagramsClosesGatesUntilItHasEnded(t *testing.T) {
 	r.turn(0)
 	first, last := clients[0], clients[len(clients)-1]
 	must.Equal(t, len(first.heard()), 1)
-	must.Equal(t, first.heard()[0].QueueMs, 200)
+	must.Equal(t, first.heard()[0].QueueMs, 400) // The line is 200 ms old, and this call has taken as long behind it.
 
 	r.answerAll()
 	r.turn(time.Second) // The callers of the last quarter have given up.
