@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -228,4 +229,36 @@ func TestJoinedAppliancesOutliveARestoreFromAnArchive(t *testing.T) {
 	token.joins("third", "--address", address)
 	_, fourth := token.tries("fourth", "--address", address)
 	fourth.exits(failed).says("no use left")
+}
+
+func TestARestoreLeavesDroppedContentsOutUnlessItKeepsThemLonger(t *testing.T) {
+	t.Parallel()
+	c, dest := start(t, local.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	admin := c.admin()
+	follower := c.archiver().archiveTo(dest)
+	admin.put("config", "first")
+	follower.catchesUp()
+	admin.put("config", "second")
+	admin.run(ok, "retention", "--contents", "1s")
+	rehearse := []string{"restore", "--from", dest, "--root-keys", c.Path("node-1/root-keys"), "--rehearsal", "--nodes", "1"}
+	eventually(t, "the plan has the drop", func() bool {
+		admin.run(closed, "resolve", "config", admin.newID()) // An idle archive gets a page only once a minute.
+		plan := admin.spawn(append(rehearse, "--dir", t.TempDir())...)
+		return plan.code() == failed && plan.said("which stay dropped") && plan.said("DISK FOR ITS FIRST START")
+	})
+	check(t, follower.Kill())
+	restore := func(flags ...string) (seed []byte, _ shell) {
+		dir := t.TempDir()
+		args := slices.Concat(rehearse, flags, []string{"--dir", dir})
+		admin.run(ok, append(args, "--confirm", admin.token(args...))...)
+		return read(must(filepath.Glob(dir + "/node-*/data/log/0-seed-*"))[0]), launch(t, dir).admin()
+	}
+	thin, restored := restore()
+	restored.holds("config", "second")
+	restored.run(failed, "get", "config", "--version", "1").says("dropped")
+	whole, restored := restore("--contents-retention", "1h")
+	restored.run(ok, "get", "config", "--version", "1").says("first")
+	if len(thin) >= len(whole) {
+		t.Errorf("the seed has %d bytes without the dropped contents, and %d with them", len(thin), len(whole))
+	}
 }

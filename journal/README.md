@@ -32,6 +32,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [cheaper-anchors](cheaper-anchors.md): Writing to a majority of anchors, and serving an anchor from one loop.
 - [reads-without-writes](reads-without-writes.md): Linearizable reads that write nothing, and are safe against a node's copy.
 - [anchors-fill-themselves](anchors-fill-themselves.md): Lives and ranks, what the exhaustive search found, and the change from level 1.
+- [a-restore-that-fits](a-restore-that-fits.md): Which contents a restore leaves out, and when the archiver starts a new base.
 - [anchors-on-the-nodes-hosts](anchors-on-the-nodes-hosts.md): Why an anchor may share a node's host, and what that costs an admin's word.
 - [resume](resume.md): The admin's word, the evidence against it, and the first start.
 - [one-round-trip](one-round-trip.md): Anchors that pass a follower's answer to its leader, and telling distance from slowness.

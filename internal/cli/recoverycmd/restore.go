@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -186,8 +187,9 @@ func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source res
 		cli.Date(taken), time.Since(taken).Round(time.Second))
 	shown := f.Print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": f.options.Rehearsal, "confirm": token,
 		"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, rescue.NamesOf(r.Unreached)...),
-		"shortened_shards": shortenedShards(r), "unknown": append([]string{}, r.Unknown...)},
-		missing+describeSalvage(r)+describeDoubts(r)+"\n"+describeSource(source, r.Evidence.Source)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(f.layout, f.options.Topology)+"\n\n"+consequences)
+		"shortened_shards": shortenedShards(r), "room": r.Room(), "unknown": append([]string{}, r.Unknown...)},
+		missing+describeSalvage(r)+describeDoubts(r)+"\n"+describeSource(source, r.Evidence.Source)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(f.layout, f.options.Topology)+
+			"\n"+describeRoom(r.Room())+"\n\n"+consequences)
 	return errors.Join(shown, errors.Join(r.Objections...), cli.Unconfirmed(f.confirm, "add --confirm "+token))
 }
 
@@ -261,6 +263,21 @@ func describePlace(layout *cli.LayoutFlags, t *topology.Topology) string {
 		return "Without --topology, this makes a development cluster on loopback."
 	}
 	return "It will be at " + strings.Join(t.Addresses, ", ") + ". A profile that leads to none of those needs its addresses changed."
+}
+
+// describeRoom says how much disk the restore needs, here and on each node.
+func describeRoom(room deploy.Room) string {
+	size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+	var table cli.Table
+	table.Row("NODE", "DATA", "DISK FOR ITS FIRST START")
+	for _, n := range room.Nodes {
+		table.Row(n.Name, size(n.Data), size(n.Disk))
+	}
+	text := fmt.Sprintf("%sThe directory for the folders needs %s.", &table, size(room.Dir))
+	if room.Dropped > 0 {
+		text += fmt.Sprintf(" A retention had dropped %s of the archive's contents, which stay dropped unless you give a longer one.", size(room.Dropped))
+	}
+	return text
 }
 
 // describeSalvage says how much older than the backup itself its salvaged shards may be, and what else they lack.

@@ -38,6 +38,8 @@ type Config struct {
 	NewBase bool
 	// PageBytes is the size that it asks of a page. A test lowers it, so that a small shard is read ahead and has annexes too.
 	PageBytes int
+	// LeastChanges is how many bytes never outweigh a base. A test lowers it.
+	LeastChanges int64
 }
 
 // Follower keeps an archive current. Any number may run, and any may be killed at any moment.
@@ -56,7 +58,7 @@ type Follower struct {
 
 // NewFollower does no I/O.
 func NewFollower(c Config) *Follower {
-	c.PageBytes = cmp.Or(c.PageBytes, pageBytes)
+	c.PageBytes, c.LeastChanges = cmp.Or(c.PageBytes, pageBytes), cmp.Or(c.LeastChanges, leastChanges)
 	return &Follower{Config: c, source: source{store: c.Store, verifier: c.Verifier}, changed: c.Runtime.NewSignal(), claimed: c.Runtime.NewSignal()}
 }
 
@@ -112,6 +114,10 @@ func (f *Follower) follow(ctx context.Context) error {
 	if err != nil {
 		return f.refusal(err)
 	}
+	readyBytes, err := f.bytesWhenReady(ctx, ready)
+	if err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	tasks := host.NewGroup(f.Runtime)
 	defer tasks.Wait()
@@ -137,10 +143,10 @@ func (f *Follower) follow(ctx context.Context) error {
 		if building != nil && building.tip.Load().ready() {
 			t := building.tip.Load()
 			f.Logger.Info("the base is ready", "base", t.base(), "bytes", t.BaseBytes, "whole_until", dateOf(wholeUntil(t.state)))
-			current, building, next = building, nil, emptyTip(baseID{t.Epoch, t.Base + 1})
+			current, building, next, readyBytes = building, nil, emptyTip(baseID{t.Epoch, t.Base + 1}), t.BaseBytes
 		}
 		if building == nil {
-			if building = f.nextWriter(current, next); building != nil {
+			if building = f.nextWriter(current, next, readyBytes); building != nil {
 				start(building.run)
 			}
 		}
@@ -148,11 +154,23 @@ func (f *Follower) follow(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// bytesWhenReady returns the size of a base as of its first segment that was ready. The tip may be nil.
+func (f *Follower) bytesWhenReady(ctx context.Context, t *tip) (int64, error) {
+	if t == nil {
+		return 0, nil
+	}
+	first, err := f.read(ctx, t.base(), t.ReadyIn, headerOnly)
+	if err != nil {
+		return 0, err
+	}
+	return first.BaseBytes, nil
+}
+
 // nextWriter returns the writer of the next base, or nil if that is not due. The current writer may be nil.
-func (f *Follower) nextWriter(current *writer, next *tip) *writer {
+func (f *Follower) nextWriter(current *writer, next *tip, readyBytes int64) *writer {
 	reason, h := "this epoch has none", (*handover)(nil)
 	if current != nil {
-		reason, h = f.outdated(current.tip.Load()), &handover{old: current}
+		reason, h = f.outdated(current.tip.Load(), readyBytes), &handover{old: current}
 	}
 	if next.Number > 0 {
 		reason = cmp.Or(reason, "it has been begun")

@@ -67,10 +67,12 @@ const (
 	leastBasePeriod = 7 * 24 * time.Hour
 	// largeSegment is a size at which the number of objects no longer slows a restore.
 	largeSegment = 1 << 20
+	// leastChanges keeps a small, busy cluster from making base after base. A restore reads so much in a few seconds.
+	leastChanges = 256 << 20
 )
 
-// outdated says why a base that is ready needs a successor, or nothing.
-func (f *Follower) outdated(t *tip) string {
+// outdated says why a base that is ready needs a successor, or nothing. It had so many bytes when it became ready.
+func (f *Follower) outdated(t *tip, readyBytes int64) string {
 	s, period := t.state, f.BaseEvery
 	if period == 0 { // A base holds about one retention's commits, so a shorter period would write each of them more than twice.
 		period = max(leastBasePeriod, time.Duration(s.RetentionMs)*time.Millisecond)
@@ -87,6 +89,9 @@ func (f *Follower) outdated(t *tip) string {
 		return "the CA has been replaced"
 	case s.HasGap:
 		return "a retention has dropped records before they were archived"
+	case f.BaseEvery == 0 && s.RetentionMs != 0 && t.BaseBytes-readyBytes > max(readyBytes, f.LeastChanges):
+		// A restore then reads at most about twice the base. Without a retention, a new one would be as large as this one.
+		return "the changes outweigh the last one"
 	case gains && wholeUntil(s)-t.ReadyMs >= period.Milliseconds():
 		return "it is due"
 	}

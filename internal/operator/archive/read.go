@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -19,8 +18,9 @@ type Sink struct {
 	// It is called side by side for different parts.
 	Rows func(part int, rows []*pb.Transfer_Row) error
 	// Access gets the changes of the access log, up to the last that the map names.
-	Access   func(changes [][]byte) error
-	Progress func(step string)
+	Access func(changes [][]byte) error
+	// Progress gets the bytes that have been read, and those of all layers.
+	Progress func(done, total int64)
 
 	page func(*pb.RecordPage)
 }
@@ -30,17 +30,54 @@ const partsAtOnce = 16
 
 // Read checks every segment, and passes on the state of each part as of its last cut. After an error, that is of no use.
 func (b *Base) Read(ctx context.Context, sink Sink) error {
+	var taken, total int64
 	for layer := b; layer != nil; layer = layer.under {
-		if err := b.readLayer(ctx, layer, sink); err != nil {
+		total += layer.tip.BaseBytes
+	}
+	for layer := b; layer != nil; layer = layer.under {
+		r := reading{Base: b, tip: layer.tip, sink: sink, taken: taken, total: total}
+		if err := r.readLayer(ctx, layer); err != nil {
 			return err
 		}
-		sink.Access = nil
+		sink.Access, taken = nil, r.taken
 	}
 	return nil
 }
 
-func (b *Base) readLayer(ctx context.Context, layer *Base, sink Sink) error {
-	r := reading{Base: b, tip: layer.tip, sink: sink}
+// Swept returns, for each of Backup.Parts, how far a retention had swept when its last page was read. It reads only the last segments.
+// It gives 0 for a part if it meets a fault, which Read will name.
+func (b *Base) Swept(ctx context.Context) []uint64 {
+	swept := make([]uint64, len(b.Backup.Parts))
+	for layer := b; layer != nil; layer = layer.under {
+		unseen := map[int]bool{}
+		for i, part := range b.Backup.Parts {
+			if b.layerOf(part.Shard.First) == layer {
+				unseen[i] = true
+			}
+		}
+		note := func(p page) bool {
+			if r := p.records; r != nil {
+				for i := rangeAt(b.state, r.Next.GetFirst()); i <= rangeAt(b.state, r.Next.GetLast()); i++ {
+					if b.layerOf(b.Backup.Parts[i].Shard.First) == layer {
+						// A parent goes on sweeping after a split, at positions that its child uses for other entries.
+						swept[i] = max(swept[i], min(r.Archive.GetSwept(), r.Next.GetNext()))
+						delete(unseen, i)
+					}
+				}
+			}
+			return false
+		}
+		for number := layer.tip.Number; number > 0 && len(unseen) > 0; number-- {
+			if _, err := b.findPage(ctx, layer.tip.base(), number, note); err != nil {
+				break
+			}
+		}
+	}
+	return swept
+}
+
+func (r *reading) readLayer(ctx context.Context, layer *Base) error {
+	b, sink := r.Base, r.sink
 	spill := store.NewSpill(store.SpillAfter)
 	defer spill.Close()
 	for i, part := range b.Backup.Parts {
@@ -70,9 +107,10 @@ type reading struct {
 	tip   *tip // This ends the layer that is being read.
 	sink  Sink
 	at    *tip
-	state *state             // This has taken the annexes of the next segment so far.
-	taken int64              // This counts bytes.
-	parts []*store.Assembler // One is nil once it has reached its cut, or if another layer has it.
+	state *state // This has taken the annexes of the next segment so far.
+	// These count bytes.
+	taken, total int64
+	parts        []*store.Assembler // One is nil once it has reached its cut, or if another layer has it.
 }
 
 // takeAll takes the segments in order, each after its annexes. Only a segment names those, so there are two stages of reading ahead.
@@ -157,7 +195,7 @@ func (r *reading) takePages(all []page, size int64) error {
 		}
 	})
 	if r.taken += size; r.sink.Progress != nil {
-		r.sink.Progress(fmt.Sprintf("reading the archive: %d of %d segments, %d of %d MiB", r.at.Number, r.tip.Number, r.taken>>20, r.tip.BaseBytes>>20))
+		r.sink.Progress(r.taken, r.total)
 	}
 	return errors.Join(errs...)
 }

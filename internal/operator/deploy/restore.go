@@ -36,6 +36,8 @@ type Restore struct {
 	tag       string
 	rootKeys  seal.RootKeys
 	seedsLock io.Closer
+	// surveyed is the retention by which the source's censuses count the contents that stay dropped.
+	surveyed time.Duration
 	// places are maps with the addresses at which to look for the old clusters.
 	places []*pb.ClusterMap
 	// record is where the restore makes its claim. Recorded is what that had before the old files were applied, and oldFiles is their entry, or nil.
@@ -72,6 +74,9 @@ type RestoreOptions struct {
 
 // PlanRestore verifies a source, gathers the other evidence, and decides. It changes no cluster and no record. The result must be closed.
 func PlanRestore(ctx context.Context, admin *profile.Profile, rescuer *rescue.Admin, from rescue.Source, o RestoreOptions) (*Restore, error) {
+	if err := o.Topology.Complete(); err != nil {
+		return nil, err
+	}
 	r := &Restore{options: o, admin: admin, rescuer: rescuer, source: from, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
 	err := r.gather(ctx)
 	if err == nil {
@@ -199,20 +204,24 @@ func (r *Restore) decide() error {
 	if err != nil {
 		return err
 	}
-	o, s := r.options, plan.Backup.Map.Settings
-	takeSettings(s, o.Topology)
+	r.options.takeSettings(plan.Backup.Map.Settings)
+	r.RestorePlan, plan.Access.Origin = plan, r.options.Origin
+	return nil
+}
+
+// takeSettings gives a map's settings those of the topology and the options.
+func (o *RestoreOptions) takeSettings(s *pb.Settings) {
+	takeTopology(s, o.Topology)
 	if o.ContentsRetention != nil {
 		s.ContentsRetentionMs = o.ContentsRetention.Milliseconds()
 	}
 	if o.HistoryRetention != nil {
 		s.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
 	}
-	r.RestorePlan, plan.Access.Origin = plan, o.Origin
-	return nil
 }
 
-// takeSettings takes those that a topology file has set.
-func takeSettings(s *pb.Settings, t *topology.Topology) {
+// takeTopology takes the settings that a topology file has set.
+func takeTopology(s *pb.Settings, t *topology.Topology) {
 	s.RotateEveryMs = cmp.Or(t.RotateEvery.Milliseconds(), s.RotateEveryMs)
 	s.ElectionTimeoutMs = cmp.Or(t.ElectionTimeout.Milliseconds(), s.ElectionTimeoutMs)
 	lengthen := func(millis *int64, to topology.Duration) {

@@ -63,7 +63,7 @@ func (r *Restore) Execute(ctx context.Context) error {
 // prepare takes the first four steps.
 func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) error {
 	t, rehearsal := r.options.Topology, r.Evidence.Rehearsal
-	seeds, err := r.cutSeeds()
+	seeds, err := r.cutSeeds(ctx)
 	if err != nil {
 		return err
 	}

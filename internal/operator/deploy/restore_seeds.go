@@ -1,14 +1,18 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -20,7 +24,10 @@ const seedsDir = ".unfinished-seeds"
 
 // verify reads the source once. If the cluster is to be written, it keeps the seeds.
 func (r *Restore) verify(ctx context.Context) ([]rescue.Census, error) {
-	pass := rescue.Pass{Runtime: host.Real, Parts: r.Evidence.Source.Parts, Progress: r.options.Progress}
+	settings := r.Evidence.Source.Map.Settings.CloneVT()
+	r.options.takeSettings(settings)
+	r.surveyed = contentsLast(settings)
+	pass := rescue.Pass{Runtime: host.Real, Parts: r.Evidence.Source.Parts, Progress: r.options.Progress, Retention: r.surveyed}
 	if r.options.Dir == "" {
 		return r.source.Verify(ctx, pass)
 	}
@@ -36,12 +43,77 @@ func (r *Restore) verify(ctx context.Context) ([]rescue.Census, error) {
 	return pass.WriteSeeds(ctx, r.source, seeds)
 }
 
-// cutSeeds leaves out of the seeds what the plan says was given up, and returns the digest of each.
-func (r *Restore) cutSeeds() (digests [][]byte, _ error) {
+// contentsLast is how long replaced contents stay, since they also go with their history. Zero is for ever.
+func contentsLast(s *pb.Settings) time.Duration {
+	return time.Duration(cmp.Or(min(s.ContentsRetentionMs, s.HistoryRetentionMs), s.ContentsRetentionMs, s.HistoryRetentionMs)) * time.Millisecond
+}
+
+// dropped is the size of a part's contents that the old cluster had dropped, and that stay so. All come back if the record has a longer
+// retention, since the restore may be meant for that, or if the part is cut, since they may be the heads' again.
+func (r *Restore) dropped(part int) int64 {
+	isCut := slices.ContainsFunc(r.Shortened, func(s rescue.Shortened) bool { return s.Part == part })
+	if isCut || contentsLast(r.Backup.Map.Settings) != r.surveyed {
+		return 0
+	}
+	return r.Evidence.Censuses[part].Dropped()
+}
+
+// Room is the disk space that a restore needs, in bytes.
+type Room struct {
+	// Dir is for the directory in which the folders are made.
+	Dir int64 `json:"dir_bytes"`
+	// Dropped is the size of the source's contents that stay dropped.
+	Dropped int64      `json:"dropped_bytes"`
+	Nodes   []NodeRoom `json:"nodes"`
+}
+
+// NodeRoom is the data in a node's folder, and the disk that its first start needs.
+type NodeRoom struct {
+	Name string `json:"name"`
+	Data int64  `json:"data_bytes"`
+	Disk int64  `json:"disk_bytes"`
+}
+
+// diskPerData allows for a node's seeds, the stores that it makes of them before it deletes those, their compactions, and its reserve.
+const diskPerData = 3
+
+// Room estimates the space from the sizes of the source's parts.
+func (r *Restore) Room() (room Room) {
+	parts, m := r.Evidence.Source.Parts, r.options.Topology.ClusterMap()
+	for i, part := range parts {
+		room.Dir, room.Dropped = room.Dir+part.Bytes, room.Dropped+r.dropped(i)
+		if r.dropped(i) > 0 || len(r.Shortened) > 0 { // Its seed is written a second time.
+			room.Dir += part.Bytes - r.dropped(i)
+		}
+	}
+	shards := control.Place(m.Nodes, len(parts), int(m.Settings.Replicas))[1:]
+	for _, node := range m.Nodes {
+		var data int64
+		for i, shard := range shards {
+			if shard.MemberOn(node.Id) != nil {
+				data += parts[i].Bytes - r.dropped(i)
+			}
+		}
+		room.Nodes = append(room.Nodes, NodeRoom{node.Name, data, diskPerData * data})
+	}
+	return room
+}
+
+// cutSeeds leaves out of the seeds what the plan says was dropped or given up, and returns the digest of each.
+func (r *Restore) cutSeeds(ctx context.Context) (digests [][]byte, _ error) {
+	seeds := backup.InDir(host.DirAt(filepath.Join(r.options.Dir, seedsDir)))
+	thinning, censuses := rescue.Pass{Runtime: host.Real, Progress: r.options.Progress}, []*rescue.Census(nil)
+	for i, part := range r.Evidence.Source.Parts {
+		if r.dropped(i) > 0 {
+			thinning.Parts, censuses = append(thinning.Parts, part), append(censuses, &r.Evidence.Censuses[i])
+		}
+	}
+	if err := thinning.ThinSeeds(ctx, seeds, censuses); err != nil {
+		return nil, err
+	}
 	for _, census := range r.Evidence.Censuses {
 		digests = append(digests, census.Seed)
 	}
-	seeds := backup.InDir(host.DirAt(filepath.Join(r.options.Dir, seedsDir)))
 	for _, s := range r.Shortened {
 		digest, err := rescue.CutSeed(seeds, r.Backup.Parts[s.Part], s.History)
 		switch {

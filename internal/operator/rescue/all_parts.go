@@ -2,7 +2,6 @@ package rescue
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"runtime"
 	"sync"
@@ -23,12 +22,12 @@ func (p Pass) run(ctx context.Context, from backup.Place, verb string, reads int
 	for _, part := range p.Parts {
 		total += part.Bytes
 	}
+	report := p.meter(verb)
 	count := func(n int) {
 		mu.Lock()
 		defer mu.Unlock()
-		if read += int64(n); p.Progress != nil {
-			p.Progress(fmt.Sprintf("%s: %d of %d MiB", verb, min(read/reads, total)>>20, total>>20))
-		}
+		read += int64(n)
+		report(read/reads, total)
 	}
 	width := min(2*runtime.GOMAXPROCS(0), partsAtOnce) // Half of them may be waiting for the disk.
 	return inParallel(ctx, p.Runtime, width, len(p.Parts), func(ctx context.Context, i int) error {

@@ -62,7 +62,15 @@ func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 		wanted[i] = archivedPart{header: header, counter: store.NewCounter(), seedReader: seedReader{next: p.visitor(i)}}
 		byPlace[slices.Index(a.Backup.Parts, part)] = &wanted[i]
 	}
+	if p.Retention > 0 {
+		for i, swept := range a.Swept(ctx) {
+			if byPlace[i] != nil {
+				byPlace[i].thinner = store.NewThinner(swept, a.Backup.TakenMs-p.Retention.Milliseconds())
+			}
+		}
+	}
 	var changes [][]byte
+	report := p.meter("reading the archive")
 	err := a.Read(ctx, archive.Sink{
 		Rows: func(part int, rows []*pb.Transfer_Row) error {
 			if byPlace[part] == nil {
@@ -76,10 +84,8 @@ func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 			}
 			return nil
 		},
-		Progress: func(step string) {
-			if p.Progress != nil {
-				p.Progress(step)
-			}
+		Progress: func(done, total int64) {
+			report(done, total)
 			if len(wanted) == 1 { // A long run of segments may have nothing of it, and a node that takes its frames waits only so long.
 				if err := wanted[0].take(nil); err != nil {
 					cancel(err)
@@ -96,7 +102,7 @@ func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 		if err := part.visit(part.header, &pb.Transfer{End: true}); err != nil {
 			return nil, err
 		}
-		p.Parts[i].Bytes, censuses = part.bytes, append(censuses, Census{Census: part.counter.Census, Seed: part.sum, onlyOwnRange: true})
+		p.Parts[i].Bytes, censuses = part.bytes, append(censuses, Census{Census: part.counter.Census, Seed: part.sum, thinner: part.thinner, onlyOwnRange: true})
 	}
 	return censuses, nil
 }
@@ -106,6 +112,7 @@ type archivedPart struct {
 	seedReader
 	header  *pb.Part
 	counter *store.Counter
+	thinner *store.Thinner // This may be nil.
 	bytes   int64
 }
 
@@ -115,6 +122,11 @@ func (p *archivedPart) take(rows []*pb.Transfer_Row) error {
 			continue
 		}
 		if err := p.counter.Count(row); err != nil {
+			return err
+		}
+	}
+	if p.thinner != nil {
+		if err := p.thinner.Survey(rows); err != nil {
 			return err
 		}
 	}

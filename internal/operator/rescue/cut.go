@@ -29,16 +29,7 @@ func CutSeed(seeds backup.Place, part *pb.Part, h History) (digest []byte, err e
 	if err := eachFrame(seeds, name, func(frame *pb.Transfer) error { return cutter.Survey(frame.Rows) }); err != nil {
 		return nil, err
 	}
-	r, header, err := backup.OpenPart(seeds, name)
-	if err != nil {
-		return nil, err
-	}
-	defer r.Close()
-	sum := backup.NewSeedDigest(header)
-	_, err = backup.SavePart(seeds, name, header, func(frame *pb.Transfer) (err error) {
-		if err = r.Read(frame); err != nil {
-			return err
-		}
+	return rewriteSeed(seeds, name, func(frame *pb.Transfer) (err error) {
 		frame.Rows = cutter.Apply(frame.Rows, ledger.ForkCuts)
 		for _, e := range frame.Entries {
 			e.Data, err = replica.Without(e, func(encoded []byte) bool {
@@ -49,8 +40,6 @@ func CutSeed(seeds backup.Place, part *pb.Part, h History) (digest []byte, err e
 				return err
 			}
 		}
-		sum.Add(frame)
 		return nil
 	})
-	return sum.Sum(), err
 }

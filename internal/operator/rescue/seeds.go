@@ -27,6 +27,39 @@ func (p Pass) WriteSeeds(ctx context.Context, from Source, to host.Dir) (_ []Cen
 	return censuses, err
 }
 
+// ThinSeeds takes out of the seeds that WriteSeeds has written the contents that the cluster had dropped.
+// It takes a census for each of the pass's parts, and gives it the digest of its new seed.
+func (p Pass) ThinSeeds(ctx context.Context, seeds backup.Place, censuses []*Census) error {
+	return p.run(ctx, seeds, "leaving out the contents that were dropped", 1, func(seeds backup.Place, i int) (err error) {
+		censuses[i].Seed, err = rewriteSeed(seeds, backup.PartName(p.Parts[i].Shard.Id), func(frame *pb.Transfer) error {
+			frame.Rows = censuses[i].thinner.Apply(frame.Rows)
+			return nil
+		})
+		return err
+	})
+}
+
+// rewriteSeed replaces a seed with one whose frames have passed through a function, and returns its digest.
+func rewriteSeed(seeds backup.Place, name string, edit func(*pb.Transfer) error) (digest []byte, _ error) {
+	r, header, err := backup.OpenPart(seeds, name)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	sum := backup.NewSeedDigest(header)
+	_, err = backup.SavePart(seeds, name, header, func(frame *pb.Transfer) error {
+		if err := r.Read(frame); err != nil {
+			return err
+		}
+		if err := edit(frame); err != nil {
+			return err
+		}
+		sum.Add(frame)
+		return nil
+	})
+	return sum.Sum(), err
+}
+
 // seedReader turns a part's frames into those of a new epoch's seed, and passes them on.
 type seedReader struct {
 	next   Visitor

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -40,8 +41,26 @@ type Pass struct {
 	Parts   []*pb.Part
 	// Progress is called whenever the work has moved on, by one goroutine at a time. It may be nil.
 	Progress func(step string)
+	// Retention, unless it is 0, has an archive's censuses say which of the contents that the cluster had dropped are older than that.
+	Retention time.Duration
 	// visitors is nil, or has one for each part.
 	visitors []Visitor
+}
+
+// meter returns a function that reports how many bytes of a step are done, and the time left at the pace so far.
+func (p Pass) meter(step string) func(done, total int64) {
+	if p.Progress == nil {
+		return func(int64, int64) {}
+	}
+	began := p.Runtime.Elapsed()
+	return func(done, total int64) {
+		text := fmt.Sprintf("%s: %d of %d MiB", step, min(done, total)>>20, total>>20)
+		if 0 < done && done < total {
+			left := (p.Runtime.Elapsed() - began).Seconds() * float64(total-done) / float64(done)
+			text += fmt.Sprintf(", about %s left", time.Duration(left+1)*time.Second)
+		}
+		p.Progress(text)
+	}
 }
 
 func (p Pass) visitor(part int) Visitor {

@@ -64,8 +64,18 @@ type Census struct {
 	expected []objectVersion
 	// unprovenFrom is the first entry that may never have committed, or 0.
 	unprovenFrom uint64
+	// thinner knows which of an archive's contents the cluster had dropped. It may be nil.
+	thinner *store.Thinner
 	// onlyOwnRange is set for an archive's part, which unlike a parent's store has no rows of a child's range.
 	onlyOwnRange bool
+}
+
+// Dropped is the size of the part's contents that ThinSeeds would leave out.
+func (c *Census) Dropped() int64 {
+	if c.thinner == nil {
+		return 0
+	}
+	return c.thinner.Bytes
 }
 
 // Request is a commit of an object, or the resolving of an ID.

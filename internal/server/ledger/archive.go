@@ -23,7 +23,7 @@ func (l *Ledger) Supplement(page *pb.RecordPage) (bool, error) {
 		page.Archive.Cut = exact && complete
 	}
 	// Collection goes by the last checkpoint. One beyond the page may have dropped the contents of a head.
-	page.Archive.Checkpoint = l.store.Stored().Index
+	page.Archive.Checkpoint, page.Archive.Swept = l.store.Stored().Index, l.store.Swept()
 	page.Archive.Cut = page.Archive.Cut && page.Archive.Checkpoint < end
 	return l.state.Load().covers(page.Next.Last), nil
 }
