@@ -1,15 +1,16 @@
 #!/usr/bin/env bash
-# Usage: failover.sh none|kill|pause|cut RATE [flags of "ledgerlock bench"]
+# Usage: failover.sh none|kill|pause|cut|stop|outage RATE [flags of "ledgerlock bench"]
 #
 # Measures one point as ledgerlock.sh does, while node-2 is away from the third second of the load, and then returns.
 # "cut" drops all of the node's packets, in a network namespace that the script makes. It needs root, unshare and nft.
+# "stop" is a planned stop. "outage" kills every node and anchor, wipes the anchors' memory, and then runs "ledgerlock resume".
 #
 #   AWAY_S        how long the node is away (3)
 #   NODE_CPUS     cores for each node in turn, such as "0-3 4-7 8-11" (all share SERVER_CPUS)
 #   The variables of ledgerlock.sh apply too. PARTS is at least 2.
 set -euo pipefail
 
-if (($# < 2)) || [[ ! $1 =~ ^(none|kill|pause|cut)$ ]]; then
+if (($# < 2)) || [[ ! $1 =~ ^(none|kill|pause|cut|stop|outage)$ ]]; then
 	sed -n '2,/^set/s/^# \?//p' "$0" >&2
 	exit 2
 fi
@@ -57,7 +58,10 @@ until (($(cat "$LOG_DIR"/part-*.log 2>/dev/null | grep --count --line-regexp rea
 done
 sleep 5 # The load starts after a second, and warms up for another.
 
-victim=$(<"$LOG_DIR/node-2.pid")
+victim=$(<"$LOG_DIR/node-2.pid") struck=$(date +%s%3N)
+read -r folder LEDGERLOCK_MEMORY_DIR <"$LOG_DIR/node-2.folders"
+cluster=${folder%/*}
+start() { taskset --cpu-list "${SERVER_CPUS:-0-11}" "$work/program" serve "$cluster/$1" >>"$LOG_DIR/$1.log" 2>&1 & }
 case $fault in
 pause)
 	kill -STOP "$victim"
@@ -67,8 +71,24 @@ pause)
 kill)
 	kill -KILL "$victim"
 	sleep "${AWAY_S:-3}"
-	read -r folder LEDGERLOCK_MEMORY_DIR <"$LOG_DIR/node-2.folders"
-	taskset --cpu-list "${SERVER_CPUS:-0-11}" "$work/program" serve "$folder" >>"$LOG_DIR/node-2.log" 2>&1 &
+	start node-2
+	;;
+stop)
+	kill -TERM "$victim"
+	while kill -0 "$victim" 2>/dev/null; do sleep 0.05; done
+	sleep "${AWAY_S:-3}"
+	start node-2
+	;;
+outage)
+	xargs kill -KILL < <(cat "$LOG_DIR"/{node,anchor}-*.pid)
+	rm -rf "${LEDGERLOCK_MEMORY_DIR:?}"/*
+	sleep "${AWAY_S:-3}"
+	for machine in "$cluster"/{anchor,node}-*; do start "${machine##*/}"; done
+	resume=("$PROGRAM" resume --json --profile "$cluster/admin.toml" --state "$state")
+	until token=$({ "${resume[@]}" 2>/dev/null || true; } | sed -n 's/.*"confirm": *"\([^"]\+\)".*/\1/p') && [[ -n $token ]] && "${resume[@]}" --confirm "$token" >/dev/null; do
+		kill -0 "$point"
+	done
+	echo "resumed $(($(date +%s%3N) - struck)) ms after the outage began" >&2
 	;;
 cut)
 	nft add rule ip cut dropping ct mark 1 drop

@@ -142,6 +142,11 @@ func TestNobodyIsSlow(t *testing.T) {
 				r.run(interval)
 			}
 		},
+		"all are, and one three intervals sooner": func(r *rig) {
+			r.samples[0] = slowDisk
+			r.run(3 * interval)
+			r.samples = [3]Sample{slowDisk, slowDisk, slowDisk}
+		},
 		"all are very slow, and one more so": func(r *rig) {
 			r.samples = [3]Sample{{Write: 2 * time.Second}, {Write: 600 * ms}, {Write: 600 * ms}}
 		},

@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/node"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
@@ -46,6 +47,7 @@ type cluster struct {
 	nodes, anchors []*server
 	a, b, c        *server
 	sizes          replica.Sizes // for the nodes that start from now on, if not zero
+	busyRate       int           // for those nodes too
 	recordsNames   bool          // those nodes register the names that connect
 	raisesLevel    bool          // those nodes raise an old feature level, instead of storing what its release would have
 	onlyTLS        bool          // new clients send no datagrams
@@ -153,6 +155,7 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 			StoreFS: watchedFS{s.store, s}, StoreDir: "store", Addresses: s.moved,
 			Sizes:     cmp.Or(c.sizes, replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10}),
 			Poison:    true,
+			Pace:      host.PaceConfig{BusyRate: 6 * c.busyRate},
 			TuneStore: s.tuneStore,
 			NewPoller: s.NewPoller,
 

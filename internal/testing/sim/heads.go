@@ -99,6 +99,7 @@ func (w rebuildWatcher) WithAttrs(attrs []slog.Attr) slog.Handler {
 }
 
 func (w rebuildWatcher) Handle(ctx context.Context, r slog.Record) error {
+	w.sim.countHandover(r.Message)
 	if r.Message == "remaking the heads of a damaged store" {
 		w.sim.rebuilt = append(w.sim.rebuilt, w.shard)
 	}
