@@ -639,7 +639,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `server/hosting`
 
 - [cancelled-split-keeps-its-store](bugs/cancelled-split-keeps-its-store.md): The store of a cancelled split stayed for ever if its node stopped before deleting it.
-- [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md) (open): A node's fault under heavy load stalls calls for many seconds.
+- [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md) (a limit): A node's fault under heavy load stalls calls for many seconds.
 - [salvage-misses-unmapped-loss](bugs/salvage-misses-unmapped-loss.md): If no map of an accepted loss is left, a salvage takes nothing from the new shard.
 - [salvage-trusts-folder-map](bugs/salvage-trusts-folder-map.md): One flipped bit in the last disk's saved map cost a salvage a shard, or everything.
 
@@ -721,7 +721,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [salvage-omits-commit-before-a-vote](bugs/salvage-omits-commit-before-a-vote.md): A salvage could leave out the last commits before an election.
 - [short-log-keeps-preferred-leader-out](bugs/short-log-keeps-preferred-leader-out.md): With a very short log in memory, the preferred leader never got its group back.
 - [site-lost-during-move](bugs/site-lost-during-move.md): A site that was lost while a replica moved within it stopped that shard.
-- [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md) (open): When all disks or links are slow, a failover takes tens of seconds.
+- [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md) (a limit): When all disks or links are slow, a failover takes tens of seconds.
 - [small-backlog-declined-stops-reads](bugs/small-backlog-declined-stops-reads.md): A nearly full follower declined a backlog that would have fitted.
 - [tests-trusted-a-single-status](bugs/tests-trusted-a-single-status.md): Tests relied on a single status.
 - [thin-leader-holds-its-shards](bugs/thin-leader-holds-its-shards.md): A leader with a thin uplink stopped its shard for a minute.

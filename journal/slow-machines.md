@@ -1,5 +1,7 @@
 # A node judges itself against its peers
 
+The margin and the probation have [changed since](placing-leaders.md).
+
 ## The problem
 
 One node with a 170 ms fsync held p99 at 9 to 12 s for as long as it lasted, beside two healthy replicas. Its writes waited just over an election time-out, so it dropped its calls,

@@ -1,6 +1,6 @@
 # A node's fault under heavy load stalls calls for many seconds
 
-Status: open
+Status: limit
 
 ## Who found it
 
@@ -23,16 +23,17 @@ We traced it on real processes that shared four busy cores with their load, at 3
 A single fault [no longer stalls calls for seconds](../failover-under-load.md). A leader keeps the segments that a silent follower lacks for 200 time-outs, and the follower catches up from those, within its group.
 An earlier fix kept up to four times the usual log in memory instead. With two pauses 1 s apart, that took the slowest call from 5.3 s to 2.5 s, in one run each.
 
-What stays open is a second fault before the first node has caught up. It has no fix that we would take. A follower can't count towards a quorum before it has the bytes that it missed, so only slowing the leader during every fault would bound the wait.
+A planned stop now [waits for the peers](../placing-leaders.md#a-planned-stop). What remains is a second crash before the first node has caught up, which [the manual](../../docs/guarantees.md#limits-within-it) has as a limit. A follower can't count towards a quorum before it has the bytes that it missed, so only slowing the leader during every fault would bound the wait.
 
 A follower that keeps stalling [no longer copies every time](../seeds-that-never-recovered.md).
 
 ## Test
 
-`scenario.TestANodeThatIsPausedUnderLoadStaysInItsGroup` shows the fix. `scenario.TestSecondFaultSoonAfterAPauseUnderLoadStallsNoCall`, whose links carry a fraction of what was missed in a second, is expected to fail.
+`scenario.TestANodeThatIsPausedUnderLoadStaysInItsGroup` shows the fix. `TestAStoppingNodeWaitsUntilItsPeersHaveCaughtUp` shows the planned stop.
+
+A test that was expected to fail gave the second crash 1 s, on links that need 6 s for what was missed. `TestASecondFaultSoonAfterAPauseStallsCallsOnlyForTheBytesMissed` has the same scene, and allows half as long again as those bytes take.
+Four seeds took 6.6 to 8.2 s, where the bytes needed 6.1 to 6.6. A first bound, of one second more than the bytes, failed with one of them.
 
 ## Cost
 
 While a follower is silent or behind, its leaders keep up to a minute of the log on disk.
-
-Known issue: A node that was away under heavy load needs time to fetch what it missed. If another node fails before it has caught up, calls wait until then. Wait until `ledgerlock status` exits 0 before you stop another node.

@@ -1,6 +1,6 @@
 # When all disks or links are slow, a failover takes tens of seconds
 
-Status: open
+Status: limit
 
 ## Who found it
 
@@ -20,17 +20,16 @@ Split votes are fixed. A member that grants a rival's pre-vote puts off its own 
 With round trips of 2 s, the first commit after a kill came after 23 to 49 s before, and after more than 34 s in 12 of 24 runs. It now comes after 22 to 29 s, in 60 runs.
 The rule holds on quick links too, where `TestALargeCallLeavesASilentLeaderOnceThereIsAnother` had met a split vote with seed 96. At first a follower also gave up a leader whose link was only backlogged, which added elections where all links are thin.
 
-Nothing can meet the test's limit of 10 s for three commits. With round trips of 2 s, a commit takes at least 5 s: a round trip to a follower, one from there to its anchors, and the leader's answer to the client.
+The rest is [a limit](../../docs/guarantees.md#limits-within-it). A test that was expected to fail allowed 10 s for three commits, which nothing can meet. With round trips of 2 s, a commit takes at least 5 s: a round trip to a follower, one from there to its anchors, and the leader's answer to the client.
 Without any fault, three took 15 to 21 s in 4 runs. Each vote must be anchored before it is sent, so a time-out, a pre-vote, an election and a first entry alone take over 15 s.
 
 That [a large entry on a thin link](large-commit-stops-shard-on-slow-links.md) caused elections without end is fixed.
 
 ## Test
 
-`scenario.TestRivalsOnSlowLinksDoNotSplitTheVote`, `TestRivalsWhoseRequestsCrossElectOneOfThemAtOnce` and `TestARivalThatCannotWinDelaysAnElectionOnlyOnce` show the fix. `TestFailoverIsQuickWhenAllLinksAreSlow` is expected to fail.
+`scenario.TestRivalsOnSlowLinksDoNotSplitTheVote`, `TestRivalsWhoseRequestsCrossElectOneOfThemAtOnce` and `TestARivalThatCannotWinDelaysAnElectionOnlyOnce` show the fix.
+`TestAFailoverOnSlowLinksTakesLittleMoreThanItsRoundTrips` has the old test's scene. The time-out and the round trips need 32 s there, and it allows half as long again. Four seeds took 35 to 39 s.
 
 ## Cost
 
 A candidate that can't win may put off an election once, by a tick on quick links and by up to two time-outs on slow ones. If its request crosses a rival's, that must wait for its next time-out.
-
-Known issue: If every node's disk or link is very slow, commits go on only tens of seconds after a leader fails: up to 35 s with writes of 2 s, and up to 30 s with round trips of 2 s. No answer is wrong. Keep nodes and anchors on quick disks and links.

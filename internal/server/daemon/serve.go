@@ -79,7 +79,8 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 		Runtime: host.Real, Network: network, Listener: listener, NoDatagrams: f.NoDatagrams, Logger: log, Monitor: collector{watched, ctx},
 		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Poison: raceDetector,
 		Cores: cores, Pace: host.PaceConfig{IdleCores: host.IdleCores(cores), Threads: runtime.GOMAXPROCS(0)},
-		StoreFS: vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
+		ProcessorTimes: processorTimes,
+		StoreFS:        vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
 		MarkLevel: func(level uint32) error {
 			return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, level)
 		},

@@ -43,7 +43,7 @@ type Sample struct {
 	Cores, MaxCores float64
 	// Busy is the share of their time that is taken, by anything.
 	Busy float64
-	// Usages has each of the node's replicas.
+	// Usages has each of the node's replicas of shards. The control group does not move by load.
 	Usages []Usage
 	// BusyRate is how many calls a second the node may lead, whatever its peers lead. Zero means as many as suit its cores.
 	BusyRate float64

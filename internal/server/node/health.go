@@ -34,10 +34,9 @@ func (n *node) watchHealth() {
 		}
 		now, sample := n.Runtime.Elapsed(), n.log.Sample()
 		if sample.Lateness = now - began - pause; n.Runtime == host.Real {
-			sample.Cores, sample.MaxCores = processor.measure(now), max(min(float64(runtime.NumCPU()), cores), 1)
-		}
-		if n.config.Cores > 0 {
-			sample.Busy = 1 - n.config.Pace.IdleCores()/cores
+			processor.measure(now, n.config.ProcessorTimes)
+			sample.Cores, sample.MaxCores = processor.cores, max(min(float64(runtime.NumCPU()), cores), 1)
+			sample.Busy = max(processor.busyShare, sample.Cores/sample.MaxCores)
 		}
 		usages = n.shards.Usages(usages)
 		sample.Usages, sample.BusyRate = usages, float64(n.config.Pace.BusyRate)/6
@@ -96,16 +95,24 @@ func otherMembers(m *pb.ClusterMap, id uint32) (groups [][]uint32) {
 	return groups
 }
 
-// processorUse measures how many cores the process keeps busy, over half a second or more.
+// processorUse measures how many cores the process keeps busy, and how busy its machine is, over half a second or more.
 type processorUse struct {
-	used, at time.Duration
-	cores    float64
+	used, at         time.Duration
+	busy, all        float64
+	cores, busyShare float64
 }
 
-func (u *processorUse) measure(now time.Duration) (cores float64) {
-	if now-u.at >= time.Second/2 {
-		used, _ := host.Usage()
-		*u = processorUse{used: used, at: now, cores: float64(used-u.used) / float64(now-u.at)}
+func (u *processorUse) measure(now time.Duration, machine func() (busy, all float64)) {
+	if now-u.at < time.Second/2 {
+		return
 	}
-	return u.cores
+	last := *u
+	u.used, _ = host.Usage()
+	u.at, u.cores = now, float64(u.used-last.used)/float64(now-last.at)
+	if machine != nil {
+		u.busy, u.all = machine()
+	}
+	if u.all > last.all {
+		u.busyShare = (u.busy - last.busy) / (u.all - last.all)
+	}
 }

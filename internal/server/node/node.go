@@ -73,6 +73,9 @@ type Config struct {
 	// StaysAtOldLevel serves a feature level that should be raised. It is for scripted tests that store what an early release would have.
 	StaysAtOldLevel bool
 
+	// ProcessorTimes returns how long the node's processors have been busy so far, and how long they have run. It may be nil.
+	ProcessorTimes func() (busy, all float64)
+
 	Sizes     replica.Sizes         // Zero means the defaults.
 	TuneStore func(*pebble.Options) // This may be nil.
 
@@ -210,9 +213,7 @@ func Run(ctx context.Context, c Config) error {
 		failed.Notify()
 	})
 	if !failed.Wait(ctx, host.Forever) {
-		n.hosting.Retire()
-		_ = c.Listener.Close() // A load balancer must not bring the clients back.
-		n.clients.Drain()
+		n.withdraw()
 	}
 	n.Stop(nil)
 	_ = c.Listener.Close()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -51,11 +52,11 @@ func (g *Shard) decided(result *ledger.Result, index uint64) {
 // readsPerCommit is about how many reads cost a leader as much as one commit.
 const readsPerCommit = 4
 
-// Usages says how much each of the node's replicas has done. It reuses a slice.
+// Usages says how much each of the node's replicas of shards has done. It reuses a slice.
 func (s *Set) Usages(usages []health.Usage) []health.Usage {
 	usages = usages[:0]
 	for g := range s.All() {
-		if r := g.replica.Load(); r != nil {
+		if r := g.replica.Load(); r != nil && g.Id != control.Group {
 			calls := float64(r.Requests()) + float64(g.metrics.reads.Load())/readsPerCommit
 			usages = append(usages, health.Usage{Group: g.Id, Leads: g.Leads(), Calls: calls})
 		}

@@ -59,3 +59,46 @@ func TestNodeWithFewClientsStopsAtOnce(t *testing.T) {
 	c.crowdAt(c.a, 5)
 	must.Equal(t, c.a.stopTime() < 4*moment, true)
 }
+
+// Node c is back, and needs seconds to fetch what it missed.
+func TestAStoppingNodeWaitsUntilItsPeersHaveCaughtUp(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			c := newRoomyCluster(t)
+			c.c.kill()
+			burst := c.startLoad(4, 64<<10, 0)
+			c.untilCommit(burst, 100)
+			burst.stopped = true
+			c.RunFor(time.Second)
+			c.thinLinks(2 << 20)
+			c.c.start()
+			c.RunFor(time.Second / 2)
+			missed := c.a.replica().Last
+			must.Equal(t, c.c.replica().GetLast() < missed/2, true)
+
+			stopping := map[string]*server{"leader": c.a, "follower": c.b}[role]
+			stopping.process.Stop()
+			c.RunFor(time.Second)
+			must.Equal(t, stopping.process.Alive(), true)
+			must.Equal(t, c.RunUntil(patience, func() bool { return !stopping.process.Alive() }), true)
+			must.Equal(t, c.c.replica().Last+16 >= missed, true)
+		})
+	}
+}
+
+func TestAStoppingNodeDoesNotWaitForOneThatIsDown(t *testing.T) {
+	c := newCluster(t)
+	c.c.kill()
+	c.RunFor(time.Second)
+	must.Equal(t, c.b.stopTime() < 4*moment, true)
+}
+
+func TestAPlannedStopCostsNoCall100ms(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T) {
+		c := newSpreadCluster(t)
+		l := c.startTimedLoad(12, 10*time.Millisecond)
+		c.a.process.Stop()
+		must.Equal(t, tookOver(100*time.Millisecond, l.worstOver(time.Second)), nil)
+		must.Equal(t, c.a.process.Alive(), false)
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -23,24 +22,31 @@ func tookOver(limit, took time.Duration) error {
 	return fmt.Errorf("calls waited %v, which is over %v", took, limit)
 }
 
-func TestSecondFaultSoonAfterAPauseUnderLoadStallsNoCall(t *testing.T) {
+// After the second fault no majority has what the paused node missed, so calls must wait for that to cross the link.
+// They may wait half as long again.
+func TestASecondFaultSoonAfterAPauseStallsCallsOnlyForTheBytesMissed(t *testing.T) {
+	const writers, size, rate = 4, 192 << 10, 4 << 20
 	c := newBoundedCluster(t)
-	const writers = 4
-	l := c.startLoad(writers, 192<<10, 0)
+	l := c.startLoad(writers, size, 0)
 	resume := c.c.process.Pause()
 	c.RunFor(3 * time.Second)
-	c.thinLinks(4 << 20)
+	c.thinLinks(rate)
 	resume()
 	c.RunFor(time.Second / 2)
 	c.b.kill()
-	known.Issue(t, "pause-under-load-stalls-calls", tookOver(time.Second, c.untilCommit(l, writers+1)))
+	crossing := time.Duration(l.commits+2*writers) * size * time.Second / rate
+	must.Equal(t, tookOver(crossing*3/2, c.untilCommit(l, writers+1)), nil)
 }
 
-func TestFailoverIsQuickWhenAllLinksAreSlow(t *testing.T) {
+// A failover needs a stretched time-out and six round trips: one for the pre-vote, three for the votes and their anchors,
+// and two for the first entry. Each commit then needs two and a half. Calls may wait half as long again.
+func TestAFailoverOnSlowLinksTakesLittleMoreThanItsRoundTrips(t *testing.T) {
+	const trip, timeout, commits = 2 * time.Second, 4800 * time.Millisecond, 3
 	c := newCluster(t)
 	l := c.startLoad(1, 1, 0)
-	c.setRoundTrip(2 * time.Second)
+	c.setRoundTrip(trip)
 	c.untilCommit(l, 5)
 	c.a.kill()
-	known.Issue(t, "slow-failover-when-all-are-slow", tookOver(10*time.Second, c.untilCommit(l, 3)))
+	least := timeout + 6*trip + commits*trip*5/2
+	must.Equal(t, tookOver(least*3/2, c.untilCommit(l, commits)), nil)
 }

@@ -1,0 +1,68 @@
+# Who should lead
+
+**A node gives way once a peer, with the work added, would serve its callers better. A node that only leads more calls than a peer passes on enough groups to even that out.**
+The rules are four functions with no I/O, in `health/gain.go`. They replace the margin of [the first design](slow-machines.md), whose measurements, handover and probation stay.
+
+## The problem
+
+On [separate machines](where-the-time-goes.md), three of eight nodes lost 3 to 22% of their time to their hosts. Their p99 was 55 to 220 ms beside 30 to 50, and they kept their shards.
+The margin let a node take 95 ms beside peers that took 20. It had been widened because giving way once spread through a busy cluster, and it took a peer's delay as the sign of how near its limit that was.
+But calm peers and nearly full ones both take about 20 ms, so no margin on the delay alone suits both. Nothing at all looked at load: one shard took 81,000 commits a second while three nodes idled.
+
+## The rules
+
+| Rule | What it says | It replaces |
+|---|---|---|
+| `forecast` | A peer's delay grows as its idle time shrinks, once it has its share of this node's calls. It is at most four times the present one. | The margin that grew with the square of the delay, the exception for long round trips, and the one for peers that have given way |
+| `Slower` | The gain must be 5 ms and a quarter, and more where the peer misses the 50 ms too. A delay under 20 ms is never slow. | Twice the delay and 15 ms more. That still decides when clients are sent away, since a handshake costs more than a handover. |
+| `evensOut` | A node with over 1,000 calls a second for each core passes a group on, if it leads 1.25 times what the successor then would. | Nothing |
+| `hasRoom` | The preferred leader gets a group back only if it then leads at most 1.1 times what the present one does. | It always did. |
+
+A node sets its sixth worst interval of 30 against its peers' fourth worst, so the margin grows with the noise. Trouble that strikes all nodes then shows two intervals earlier in their figures than in its own.
+That let the confirmation shrink from five intervals to three, and a verdict from 1.1 s to 0.8.
+
+Followers count a group's requests too, so a new leader knows its load at once. A handover that has begun is counted as the successor's until the reports show it. Otherwise all groups would go to the one idlest peer.
+The map is not changed, so no move waits for the control group, and a node of release 0.5 needs to understand nothing. It tells no load, and is never chosen for load's sake.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The delay alone, with the part beyond 20 ms taken for a queue | It needs no measure of the processors. But it gave way to peers at 20 to 26 ms, which is the very case that had spread. |
+| Each interval's mean write in place of its worst | It is steadier: 10 to 12 ms on calm nodes, where the worst gave 15 to 24. But a node that was stopped half of the time had only twice its peers' mean, and three times their worst. |
+| The callers' own latency | A node that leads nothing has none, and a leader would be blamed for two slow followers. |
+| The peers' second worst interval | Collections and checkpoints made it 25 to 49 ms on calm nodes whose sixth worst was 21 to 23. That would have hidden a node at 60. |
+| A limit on each node, at 1.5 times the mean | With half the load on one node's four shards, no peer has room for any of them. Comparing pairs always finds a move. |
+| The control group moves leaders by load | It takes a commit and a new map for each move, and the slow node may lead that group. |
+
+## Stability
+
+`health/model_test.go` runs real judges on random clusters of 3 to 12 nodes, whose delays follow from their load, with noise and hiccups. With 64 seeds:
+
+- An even cluster moves nothing, from 10 to 95% busy.
+- A node with half its processors leads nothing within a second, if its peers are 35 to 60% busy. At 30% its delay is near the 20 ms, and one seed took longer.
+- At 70 to 95% busy, no healthy node is ever found slow beside a slow one.
+- With slowness that moves on every 3 to 7 s, no node is overloaded, and from 1.5 s on the victims keep under a tenth of their calls.
+- Uneven load is evened out within a second, and no leader then moves to and fro.
+
+The model found two faults of the old probation. It was 38 s for a starved node, so wandering slowness left every node on probation. It is now an eighth as long once over a third of a node's peers have given way,
+and for a node that had no work to give away, such as one that is catching up. A slow leader also hands over to a node on probation if no healthy one is in the group.
+And every spell within ten minutes doubled it. Now only one within 10 s of the last does.
+
+A judge remembers 3 s. With three nodes and slowness that moved every 2 s, the victims kept half of their calls.
+
+## What went wrong
+
+- **A leader with a call every 20 ms never ticked.** It lay dormant again after each, so it never looked at its load. A group whose load counts now keeps its leader awake on a busy node.
+- **We took a peer's idle time from the measure that sets its rounds.** That counts the waits of its threads for each other, so a calm node that used 0.38 of its core seemed 90% busy, and one that was stopped half of the time kept its shards.
+  It now comes from the kernel's count for the node's processors, which includes other programs and the host.
+- **We expected every leader to return** after wandering slowness. Two nodes that have swapped equal groups keep them while they are busy, which costs nothing.
+- **A busy loop beside a node is often no fault.** On a core that was 40% busy, it took the node's delay from 23 ms to 32, and its callers' mean stayed at 16 ms. The node rightly kept its shards.
+
+## A planned stop
+
+A node that is asked to stop first compares its peers' logs with its own, and waits for up to 10 s until each group has a majority without it (`cluster/stop.go`). It asks for their status, which release 0.5 answers too.
+Only a leader knows its followers' progress, and the node that stops may be the other follower.
+
+A datagram has no connection whose end would tell its client. In the simulator, which loses half of ICMP's refusals, a stop cost calls 200 to 400 ms. So the node now goes on serving, with a mark in each reply, until no such call has come for 100 ms.
+It then turns new calls away, and lets those end that it has forwarded. A client that was quiet throughout still depends on ICMP, and without that its next call takes 400 ms.
