@@ -154,7 +154,7 @@ func TestPingsAndResolvesGoAheadOfWaitingCommits(t *testing.T) {
 
 func TestALineOfDatagramsClosesGatesUntilItHasEnded(t *testing.T) {
 	r := newPortRig(DefaultLimits)
-	clients := r.crowd(4*maxBegun, commitOf(10, 1000))
+	clients := r.crowd(4*leastWindow, commitOf(10, 1000))
 	r.turn(0)
 	r.turn(200 * time.Millisecond)
 	r.answerAll()
@@ -164,13 +164,13 @@ func TestALineOfDatagramsClosesGatesUntilItHasEnded(t *testing.T) {
 	must.Equal(t, first.heard()[0].QueueMs, 400) // The line is 200 ms old, and this call has taken as long behind it.
 
 	r.answerAll()
-	r.turn(time.Second) // The callers of the last quarter have given up.
+	r.turn(time.Second) // The callers of the last half have given up.
 	for range len(clients) {
 		r.turn(callBackEvery)
 	}
 	must.Equal(t, first.heard()[1].QueueEnded && first.heard()[1].Tag == 1, true)
 	must.Equal(t, len(last.heard()), 0)
-	must.Equal(t, r.l.port.dropped[expired].Load(), maxBegun)
+	must.Equal(t, r.l.port.dropped[expired].Load(), 2*leastWindow)
 	r.holdsNothing(t)
 }
 
