@@ -62,6 +62,7 @@ With --json it prints committed_per_s, p50_ms, p99_ms, max_ms, closed, unknown, 
 	flags.BoolVar(&c.Fresh, "fresh", false, "a fleet's clients start at any node, as new ones do, and not at their leaders'")
 	flags.BoolVar(&c.Blocking, "blocking", false, "make blocking calls in place of pipelines, and give each client of a fleet its own state directory")
 	flags.StringVar(&c.Prefix, "prefix", "", `of the objects' names (default "bench/", after the profile's first write prefix)`)
+	flags.Var(&c.Skew, "hot-shards", "send half of the load to these of N equal shards")
 	flags.BoolVar(&c.Keep, "keep", false, "don't delete the objects afterwards")
 	flags.IntVar(&c.InFlight, "in-flight", c.InFlight, "the most calls at once, up to half the objects and 256 MiB; later ones wait, and the wait counts")
 	flags.BoolVar(&c.Overload, "overload", false, "start every call when it is due, however many are unanswered; one that finds every object in flight is counted as all_busy")

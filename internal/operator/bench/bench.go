@@ -95,7 +95,9 @@ func Run(ctx context.Context, profile *ledgerlock.Profile, c Config) (*load.Repo
 }
 
 // objectName has a fixed width, so that no name is a prefix of another.
-func (c *Config) objectName(i int) string { return fmt.Sprintf("%s%07d", c.Prefix, i*c.Parts+c.Part-1) }
+func (c *Config) objectName(i int) string {
+	return c.Skew.place(fmt.Sprintf("%s%07d", c.Prefix, i*c.Parts+c.Part-1), i%2 == 0)
+}
 
 // each visits every object, with a time-out for each.
 func (r *run) each(ctx context.Context, visit func(context.Context, *object, load.Job) error) error {

@@ -43,6 +43,8 @@ type Config struct {
 	Objects int
 	// Prefix starts every object's name. If empty, it is "bench/" under the profile's first write prefix.
 	Prefix string
+	// Skew chooses the objects' shards.
+	Skew Skew
 	// Keep leaves the objects in place afterwards.
 	Keep        bool
 	Connections int
