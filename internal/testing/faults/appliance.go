@@ -49,7 +49,8 @@ type process struct {
 	kill    context.CancelFunc
 
 	watching sync.WaitGroup
-	watched  atomic.Uint64 // This is the last version that its watch has shown.
+	watched  atomic.Uint64         // This is the last version that its watch has shown.
+	trouble  atomic.Pointer[error] // This is what its watch has last reported.
 }
 
 // memory is what the application keeps on its disk, beside the library's state directory.

@@ -135,6 +135,12 @@ func (f *fleet) fail(err error) {
 	}
 }
 
+func (f *fleet) failed() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.failure
+}
+
 func (f *fleet) setRate(perSecond float64) { f.rate.Store(math.Float64bits(perSecond)) }
 
 // pace gives work to idle appliances, at Poisson arrivals.

@@ -63,6 +63,9 @@ func ServeFleet(ctx context.Context, in io.Reader, out io.Writer) error {
 		if err == nil && (o.Do == powerOn || o.Do == comeBack || o.Do == awaitWatches) {
 			r.Returns, f.returns = f.returns, nil
 		}
+		if err == nil && o.Do == awaitWatches {
+			err = f.failed()
+		}
 		if err == nil && o.Do >= finish {
 			r.Faults, err = f.finish(o.Do == finish)
 		}

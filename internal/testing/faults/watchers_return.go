@@ -18,7 +18,9 @@ const watchBound = 3 * time.Minute
 func watchersReturn(r *run) {
 	room := r.Clients*10/9/r.Nodes + 1
 	r.limitClients(room)
+	restarted := now()
 	r.tell(order{Do: awaitWatches})
+	r.noteReturns("time until a watch had a connection, after the nodes' restarts", restarted, watchBound)
 	r.quiet(r.Duration / 4)
 	r.tell(order{Do: doubt})
 	r.wait(doubtTime)
@@ -55,8 +57,9 @@ func (r *run) noteReturns(label string, since int64, bound time.Duration) {
 	}
 	waits := slices.Clone(r.returns)
 	for i := range waits {
-		waits[i] -= since
+		waits[i] = max(waits[i]-since, 0)
 	}
+	r.say("%d appliances are back", len(waits))
 	r.note(label, "%d appliances, %s, so %.0f a second",
 		len(waits), percentiles(waits), 0.99*float64(len(waits))/time.Duration(percentile(waits, 99)).Seconds())
 	if len(waits) != r.Clients || time.Duration(slices.Max(waits)) > bound {
@@ -69,7 +72,7 @@ func (a *appliance) watch(p *process, after ledgerlock.Version) {
 	err := p.Watch(p.ctx, a.object, ledgerlock.Head{Version: after}, false, func(v ledgerlock.Value, err error) bool {
 		p.watched.Store(uint64(v.Head().Version))
 		return err == nil
-	})
+	}, ledgerlock.OnTrouble(func(cause error) { p.trouble.Store(&cause) }))
 	if p.ctx.Err() == nil {
 		a.fleet.fail(errors.Join(fmt.Errorf("the watch of appliance %d has ended", a.number), err))
 	}
@@ -84,7 +87,11 @@ func (f *fleet) awaitEach(what string, patience time.Duration, holds func(*appli
 		left = slices.DeleteFunc(left, holds)
 	}
 	if len(left) > 0 {
-		f.fail(fmt.Errorf("after %v, %d appliances lack %s, such as number %d", patience, len(left), what, left[0].number))
+		err := fmt.Errorf("after %v, %d appliances lack %s, such as number %d", patience, len(left), what, left[0].number)
+		if trouble := left[0].process.Load().trouble.Load(); trouble != nil {
+			err = errors.Join(err, *trouble)
+		}
+		f.fail(err)
 	}
 }
 
