@@ -25,9 +25,8 @@ type recorder struct {
 // drawPaths gives each appliance a network: most pass datagrams, some drop them, and some have a proxy.
 func (s *sim) drawPaths() {
 	s.holds = map[*machine.Machine]*[]*machine.Datagram{}
-	without := pick(s, 0, 0, 0.3, 0.3, 1)
 	for _, p := range s.programs(pki.Client) {
-		if s.Chance(without) {
+		if s.Chance(s.withoutUDP) {
 			*pick(s, &p.machine.NoUDP, &p.machine.BlocksUDP) = true
 		}
 	}

@@ -31,7 +31,8 @@ type shape struct {
 	minContents, maxContents   int
 	retention                  time.Duration // of replaced contents; 0 is for ever
 	reshapes, splitsWithGrowth bool
-	purges                     bool // An admin changes the root key, and ends on one.
+	purges                     bool    // An admin changes the root key, and ends on one.
+	withoutUDP                 float64 // the share of appliances that datagrams don't reach
 	hasSites                   bool
 	leaderZone                 string
 	firstLevel                 uint32        // The cluster raises one that is below the previous release's.
@@ -65,6 +66,7 @@ func (s *sim) drawShape() {
 	s.retention, s.keepHistory = pick(s, 0, 0, 0, s.elections(1, 20)), pick(s, 0, 0, 0, s.elections(2, 20))
 	s.reshapes, s.splitsWithGrowth = s.Chance(0.5), s.Chance(0.15)
 	s.copiesFiles, s.anchorsRemember = s.Chance(0.5), s.Chance(0.8)
+	s.withoutUDP = pick(s, 0, 0, 0.3, 0.3, 1)
 	s.firstLevel = levelFor(s.Rand.Float64())
 	s.loops, s.busyRate = pick(s, 1, 2, 3), pick(s, 0, 12, 48)
 	if conn := pick(s, 0, 3<<10, 8<<10, 32<<10); conn > 0 { // A few calls, or one alone, then use up a budget.
