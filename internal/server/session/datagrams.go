@@ -21,8 +21,7 @@ func (s *Set) ReplyingByDatagram(answered *call.Call) {
 	if answered.Request.GetPing() != nil {
 		reply.KeyGeneration = s.generation.Load()
 		if answered.Request.WouldMove && reply.Status == pb.Reply_OK {
-			after := s.appointments.next(s.Runtime.Elapsed(), time.Second/time.Duration(s.listener.SpareHandshakes()))
-			reply.MoveAfterMs = uint32(after.Milliseconds())
+			reply.MoveAfterMs = uint32(s.appoint().Milliseconds())
 		}
 	}
 	if reply.KeyGeneration != 0 {
@@ -43,6 +42,29 @@ const appointmentBurst, latestAppointment = time.Second, 170 * time.Second
 type appointments struct {
 	mu   sync.Mutex
 	last time.Duration // This is the latest time that was given out, plus appointmentBurst.
+	// roomAt is when the dead connections will have gone, since the node last found that it lacks room for all who are to come.
+	roomAt time.Duration
+}
+
+// appoint gives a client its time. A node that would have to turn it away first looks for dead connections (dead.go).
+func (s *Set) appoint() (after time.Duration) {
+	now, interval := s.Runtime.Elapsed(), time.Second/time.Duration(s.listener.SpareHandshakes())
+	if s.appointments.awaitRoom(now, interval, s.listener.Room().Left) {
+		s.shortage.foreseen.Store(true)
+	}
+	return s.appointments.next(now, interval)
+}
+
+// awaitRoom reports whether those who have yet to come would fill the room. It then puts the next time off until a test has ended.
+func (a *appointments) awaitRoom(now, interval time.Duration, room int) (short bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	short = int(max(a.last-now, 0)/interval) >= room
+	if short && now >= a.roomAt {
+		a.roomAt = now + testTime + 3*roomCheckEvery // A check begins the test, and another ends it.
+		a.last = max(a.last, a.roomAt+appointmentBurst)
+	}
+	return short
 }
 
 func (a *appointments) next(now, interval time.Duration) (after time.Duration) {

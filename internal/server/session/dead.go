@@ -31,7 +31,7 @@ const (
 	spareSlots = 8
 	// It then looks this often whether anyone has come.
 	roomCheckEvery = time.Second
-	// If so, it tests the connections that have been quiet for longQuiet. It takes shortQuiet if it has had to turn a client away.
+	// If so, it tests the connections that have been quiet for longQuiet. It takes shortQuiet if it has had to turn a client away, or soon would.
 	// A node may stay nearly full for good, and its clients' links may be metered.
 	longQuiet, shortQuiet = 5 * time.Minute, 10 * time.Second
 	// testTime lets TCP send a notice six times on a near link, and three times over a satellite.
@@ -128,6 +128,7 @@ func (u *untold) take(node uint32) []*pb.Replaced {
 // shortage is what a node knows of its room for clients.
 type shortage struct {
 	arrivals atomic.Int64 // So many clients have connected.
+	foreseen atomic.Bool  // Since the last check, more clients have asked for a time to connect than would have room.
 	// turnedAway is the listener's count at the last check, and turnsAwayUntil is turnedAwayFor after the last check that found it higher.
 	turnedAway, turnsAwayUntil atomic.Int64
 }
@@ -149,10 +150,12 @@ func (s *Set) TestQuietConnections() {
 			rounds = slices.Delete(rounds, 0, 1)
 		}
 		room, arrived := s.listener.Room(), s.shortage.arrivals.Load()
-		switch {
+		switch foreseen := s.shortage.foreseen.Swap(false); {
 		case room.TurnedAway > s.shortage.turnedAway.Load():
 			s.shortage.turnsAwayUntil.Store(int64(s.Runtime.Elapsed() + turnedAwayFor))
 			s.shortage.turnedAway.Store(room.TurnedAway)
+			rounds = append(rounds, s.test(shortQuiet))
+		case foreseen:
 			rounds = append(rounds, s.test(shortQuiet))
 		case arrived > arrivals && room.Left < s.listener.ClientSlots()/spareSlots:
 			rounds = append(rounds, s.test(longQuiet))

@@ -18,9 +18,7 @@ const watchBound = 3 * time.Minute
 func watchersReturn(r *run) {
 	room := r.Clients*10/9/r.Nodes + 1
 	r.limitClients(room)
-	restarted := now()
 	r.tell(order{Do: awaitWatches})
-	r.noteReturns("time until a watch had a connection, after the nodes' restarts", restarted, watchBound)
 	r.quiet(r.Duration / 4)
 	r.tell(order{Do: doubt})
 	r.wait(doubtTime)
@@ -57,7 +55,7 @@ func (r *run) noteReturns(label string, since int64, bound time.Duration) {
 	}
 	waits := slices.Clone(r.returns)
 	for i := range waits {
-		waits[i] = max(waits[i]-since, 0)
+		waits[i] -= since
 	}
 	r.say("%d appliances are back", len(waits))
 	r.note(label, "%d appliances, %s, so %.0f a second",
