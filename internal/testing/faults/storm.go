@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -28,7 +29,9 @@ func (f *fleet) hit(g group, do func(*appliance) error) {
 }
 
 // cutOff leaves a request in doubt. Half lose only the reply. The others' requests are held too.
+// An idle client would not send it without news of the keys, so it first commits once.
 func (a *appliance) cutOff() error {
+	a.call(func(ctx context.Context) { _ = a.commitOnce(ctx) }) // If that fails, its change is the one in doubt.
 	a.process.Load().link.set(weather{Cut: a.dice().IntN(2) == 0}, weather{Cut: true})
 	a.tryWork()
 	return nil
