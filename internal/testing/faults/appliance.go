@@ -44,6 +44,7 @@ type appliance struct {
 type process struct {
 	*check.Client
 	library *ledgerlock.Client
+	fenceOf setup.FenceOf
 	link    *link
 	ctx     context.Context
 	kill    context.CancelFunc
@@ -100,7 +101,8 @@ func (a *appliance) install(ctx context.Context) (err error) {
 
 func (a *appliance) boot() (err error) {
 	p := &process{link: new(link)}
-	if p.library, err = ledgerlock.New(a.profile, ledgerlock.WithStateDir(a.dir), ledgerlock.WithCompression(), a.fleet.dialer(p.link, a.lacksUDP()), isolated); err != nil {
+	fences := func(c *setup.Client) { c.OnFences = func(ask setup.FenceOf) { p.fenceOf = ask } }
+	if p.library, err = ledgerlock.New(a.profile, ledgerlock.WithStateDir(a.dir), ledgerlock.WithCompression(), a.fleet.dialer(p.link, a.lacksUDP()), isolated, fences); err != nil {
 		return err
 	}
 	p.Client = a.fleet.witness.Client(a.number, p.library)

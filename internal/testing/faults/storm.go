@@ -29,9 +29,9 @@ func (f *fleet) hit(g group, do func(*appliance) error) {
 }
 
 // cutOff leaves a request in doubt. Half lose only the reply. The others' requests are held too.
-// An idle client would not send it without news of the keys, so it first commits once.
+// An idle client would not send it without news of the keys, so it first asks for the fence, which brings those.
 func (a *appliance) cutOff() error {
-	a.call(func(ctx context.Context) { _ = a.commitOnce(ctx) }) // If that fails, its change is the one in doubt.
+	a.call(func(ctx context.Context) { _, _ = a.process.Load().fenceOf(ctx, a.object) }) // The figures say how many are in doubt.
 	a.process.Load().link.set(weather{Cut: a.dice().IntN(2) == 0}, weather{Cut: true})
 	a.tryWork()
 	return nil
