@@ -13,13 +13,17 @@ import (
 const crowdedTurn = 10 * time.Millisecond
 
 // crowdedPoller overloads a node's real event loop, although work takes no time in the simulator. While the node is behind,
-// each poll is slow and full, and each event waits for a rotation. Needless events of the first connection stand in for the crowd.
+// each poll is slow and full, and each event waits for a rotation. Needless events of the first connection stand in for the crowd,
+// or those of the port while there is none. A port makes its own datagrams wait, so its events don't.
 type crowdedPoller struct {
 	transport.Poller
 	machine *Machine
 	sleep   host.Signal
 	waiting []waitingEvent // The oldest is first.
-	perTurn int            // A poll takes so many events. It is 0 until the loop has a connection.
+	perTurn int            // A poll takes so many events. It is 0 until the loop has had one.
+	port    transport.Event
+	hasPort bool
+	crowd   transport.Event // This is the needless one.
 }
 
 type waitingEvent struct {
@@ -33,6 +37,17 @@ func (m *Machine) NewPoller(rt host.Runtime, wake host.Signal) (transport.Poller
 	return &crowdedPoller{Poller: poller, machine: m, sleep: rt.NewSignal()}, err
 }
 
+func (p *crowdedPoller) AddPort(port transport.Port, token uint32) error {
+	p.port, p.hasPort = transport.Event{Token: token}, true
+	p.crowd = p.port
+	return p.Poller.AddPort(port, token)
+}
+
+func (p *crowdedPoller) Add(stream transport.Stream, token uint32) (transport.Socket, error) {
+	p.crowd = transport.Event{}
+	return p.Poller.Add(stream, token)
+}
+
 func (p *crowdedPoller) Poll(events []transport.Event) []transport.Event {
 	if p.machine.Behind == 0 && len(p.waiting) == 0 {
 		return p.Poller.Poll(events)
@@ -40,10 +55,12 @@ func (p *crowdedPoller) Poll(events []transport.Event) []transport.Event {
 	p.sleep.Wait(context.Background(), crowdedTurn)
 	now := p.machine.world.Now()
 	for _, e := range p.Poller.Poll(events) {
-		p.waiting, p.perTurn = append(p.waiting, waitingEvent{e, now}), cap(events)
+		if p.perTurn = cap(events); !p.hasPort || e != p.port {
+			p.waiting = append(p.waiting, waitingEvent{e, now})
+		}
 	}
 	for len(events) < p.perTurn {
-		var next transport.Event
+		next := p.crowd
 		if len(p.waiting) > 0 && now-p.waiting[0].since >= p.machine.Behind {
 			next, p.waiting = p.waiting[0].Event, p.waiting[1:]
 		}
@@ -57,5 +74,5 @@ func (p *crowdedPoller) Unread(events []transport.Event) []transport.Event {
 	for _, e := range p.waiting {
 		events = append(events, e.Event)
 	}
-	return slices.Concat(events, make([]transport.Event, p.perTurn*int(p.machine.Behind/crowdedTurn)))
+	return slices.Concat(events, slices.Repeat([]transport.Event{p.crowd}, p.perTurn*int(p.machine.Behind/crowdedTurn)))
 }
