@@ -14,8 +14,8 @@ import (
 // A replica that needs a damaged row to apply an entry is blocked. If its disk has no room for a new store, it keeps the damaged one,
 // and catches up past that entry as a follower that is behind does: it copies only what a peer's store has taken since.
 //
-// No peer may have applied the entry yet, and the group may need this replica's vote for that. So if it finds none, it rejoins,
-// and is blocked again. It then stays for a while, with nothing more applied, before it looks again.
+// No peer may have applied the entry yet, and the group may need this replica's vote for that. So if it finds none, it borrows
+// the records that it can't read, and rejoins. It may be blocked again. It then stays for a while, with nothing more applied, before it looks again.
 
 // blockedFor is how long it looks, and how long it stays, in election time-outs.
 const blockedFor = 10
@@ -82,7 +82,29 @@ func (r *Replica) passDamage(ctx context.Context, blocked blockedEntryError) err
 	}
 	r.blockedAt = blocked.index
 	r.Scrubber.Note(r.store.Load(), blocked.error, false) // This has the store replaced, once there is room.
-	return r.repairer.copyThrough(ctx, r.promise, blocked.index)
+	if err := r.repairer.copyThrough(ctx, r.promise, blocked.index); err != nil || r.store.Load().Stored().Index >= blocked.index {
+		return err
+	}
+	if damage, ok := errors.AsType[*store.RecordError](blocked.error); ok {
+		return r.borrowRecords(ctx, damage)
+	}
+	return nil
+}
+
+// borrowRecords asks the peers for a row that the store can't read.
+func (r *Replica) borrowRecords(ctx context.Context, damage *store.RecordError) (err error) {
+	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Progress: damage.ToBorrow()}
+	r.askForPatch(ctx, request, func() bool { return true }, func(source answer) (mended bool) {
+		var theirs pb.Transfer
+		if source.first.Offer == nil || source.next(&theirs) != nil {
+			return false
+		}
+		if mended, err = r.store.Load().MendRecords(damage, source.first.Offer, &theirs); mended {
+			r.Logger.Warn("took a peer's records over damaged ones")
+		}
+		return mended || err != nil
+	})
+	return err
 }
 
 // copyThrough looks for a while for a peer whose store has reached an index, and copies from it.

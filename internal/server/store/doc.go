@@ -14,7 +14,7 @@
 //	Upkeep     upkeep, evacuate, splitoff, purge
 //	Copying    snapshot, split, import, size
 //	Pebble     db, block_cache, compaction, and package pebblefs for its files
-//	Damage     scrub, reading, suspect, mend, placeholder, dropped, raw_tables, quarantine, readonly
+//	Damage     scrub, reading, suspect, mend, mend_records, placeholder, dropped, raw_tables, quarantine, readonly
 //	Rebuilding lending, remake, patch, bitflip
 //	Backups    check, assemble, spill, excerpt, and those that start with salvage_
 package store

@@ -150,7 +150,7 @@ func (s *recordSet) walkBack(newest Found, first proof.Version) ([]Found, error)
 			return follow(1, func(at position) (Found, error) {
 				row, err := rows.get(at.chunk())
 				if row == nil {
-					return Found{}, err
+					return Found{}, atRecord(at, err)
 				}
 				return recordIn(row, at)
 			})
@@ -242,7 +242,7 @@ func (s *recordSet) read(at position) (found Found, err error) {
 	err = s.db.lookUp(func(p *pebble.DB) error {
 		chunk, closer, err := p.Get(at.chunk().key(recordsRow))
 		if err != nil {
-			return err
+			return atRecord(at, err)
 		}
 		defer closer.Close()
 		found, err = recordIn(chunk, at)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,8 +10,7 @@ import (
 
 // One entry has a retry for each of the two damaged records, and the sound replica is down.
 func TestTwoReplicasWithoutRoomGetPastAnEntryThatNeitherCanApply(t *testing.T) {
-	var broken error
-	for try := 0; try < 12 && broken == nil; try++ { // The schedule decides whether they share an entry.
+	for try := range 12 { // The schedule decides whether they share an entry.
 		c := newCluster(t)
 		verdicts := c.damagedRecords()
 		c.fillUp(c.a, c.b)
@@ -23,8 +23,24 @@ func TestTwoReplicasWithoutRoomGetPastAnEntryThatNeitherCanApply(t *testing.T) {
 		c.RunFor(time.Duration(try) * 7 * time.Millisecond)
 		c.b.start()
 		c.RunFor(time.Minute)
-		v, _ := c.newClient().put("next").wait()
-		broken = v.Cause
+		c.ends(c.newClient().put("next"), "v25")
+		for _, i := range []int{3, 13} {
+			c.ends(c.newClient().resolve(verdicts[i].ID), fmt.Sprint("v", i+1))
+		}
 	}
-	known.Issue(t, "repair-needs-room-for-a-copy", broken)
+}
+
+func TestTwoReplicasWithoutRoomReplaceStoresThatDoNotOpen(t *testing.T) {
+	c := newCluster(t)
+	c.sealedVersions(24, 200<<10)
+	for _, s := range []*server{c.a, c.b} {
+		s.kill()
+		s.rotInStore(appliedRow)
+		s.countTables()
+		s.disk.Limit(diskSize, diskSize/4+diskSize/64)
+		s.start()
+	}
+	c.RunFor(time.Minute)
+	v, _ := c.newClient().put("next").wait()
+	known.Issue(t, "repair-needs-room-for-a-copy", v.Cause)
 }
