@@ -26,8 +26,12 @@ func TestDamagedRecordsAreMendedOnlyWithARowThatLacksNothing(t *testing.T) {
 		}
 		peer.checkpoint()
 		own.damageRow(string(row.Value))
+		own.restart()
 		_, err := own.ByID("o", proof.ID{7})
-		damage, _ := errors.AsType[*store.RecordError](err)
+		damage, named := errors.AsType[*store.RecordError](err)
+		if !named {
+			t.Fatalf("a look-up gives %v", err)
+		}
 
 		snapshot := must.Get(peer.Snapshot(0))
 		snapshot.Skip(damage.ToBorrow())
