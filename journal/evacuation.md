@@ -25,6 +25,11 @@ What differs between its users is only which segments they ask for.
 
 A purge does not trust its compaction. Pebble moves a table without rewriting it if nothing overlaps it, and keeps what a snapshot has seen. So the store writes each value again, compacts, and then counts the versions in its tables.
 
+## The sweep's own time
+
+`go test ./internal/server/store -bench Sweep` sweeps 100,000 commits of 100 B. With `evacuate` in place, a third of that went to parsing statements, of which a sweep needs only the kind and the link.
+Without that, with sets of bits for each chunk, and with its deletions in order, it went from 338 and 341 ms to 215 and 186, in alternating runs on a busy machine. We did not time those three apart, or the sweep of release 0.5.
+
 ## What went wrong
 
 - About forty scenarios stopped finding the bytes that they damage. Their segments have 32 KiB, and one version of 20, so all were sparse from the start. A segment must now give back 32 KiB, which a step's own tables would otherwise eat.

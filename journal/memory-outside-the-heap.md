@@ -28,3 +28,8 @@ The rest of that peak was garbage. The final reads keep many small objects alive
 | **`mallopt`, before Go starts its threads** | Chosen. Only a miss in the cache takes the one arena's lock. |
 | `GOMEMLIMIT` | A node with more alive than that would do little but collect. |
 | **Less room for garbage while the live heap is under 1.25 GiB** | Chosen. It never goes below 25%, and each busy connection adds 30 KiB. |
+
+## With ten times as much data
+
+`NODES=1 DURATION_S=150 benchmarks/memory.sh --objects 200000`, with cgo, took 89,000 commits/s of 1 KiB on seven cores of a busy machine. It is one run.
+From 1.6 GiB on disk to 19.9, the node held 950 to 1,020 MiB, with a peak of 1,116. Reading all heads at once then took it to 1,454.

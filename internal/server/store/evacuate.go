@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -72,7 +73,10 @@ func (s *pinSet) evacuate(e evacuation) (released []pin, damaged []Chunk, err er
 				released = append(released, pin)
 			}
 		}
-		return m.copied.write(p, b)
+		if err := m.copied.write(p, b); err != nil {
+			return err
+		}
+		return m.check(released)
 	})
 	if err != nil {
 		return nil, nil, err
@@ -97,6 +101,21 @@ type mover struct {
 	copied  gatherer
 	unread  []wal.SegmentID
 	damaged []Chunk
+	// Of the pointers to contents that stay, it has met so many, and put so many back.
+	met, putBack int
+}
+
+// check asserts the first three invariants, before the batch is applied. A fault here fails the step, and leaves the store as it was.
+func (m *mover) check(released []pin) error {
+	if m.copied.written+m.putBack != m.met {
+		return fmt.Errorf("an evacuation has met %d pointers, but copied %d and kept %d", m.met, m.copied.written, m.putBack)
+	}
+	for _, pin := range released {
+		if slices.Contains(m.unread, pin.segment) {
+			return fmt.Errorf("an evacuation would release segment %s, and keep pointers into it", pin.segment)
+		}
+	}
+	return nil
 }
 
 // move copies the contents that stay, and puts back the pointers to those that it can't read.
@@ -110,6 +129,7 @@ func (m *mover) move(key, row []byte) error {
 	for _, p := range ps.list {
 		if m.stays(p.position) {
 			left |= bitOf(p.position)
+			m.met++
 		}
 	}
 	err = ps.readOrLost(m.log, m.stays, func(at position, request []byte) {
@@ -130,6 +150,7 @@ func (m *mover) move(key, row []byte) error {
 		return nil
 	}
 	ps.list = slices.DeleteFunc(ps.list, func(p pointer) bool { return left&bitOf(p.position) == 0 })
+	m.putBack += len(ps.list)
 	m.unread, m.damaged = append(m.unread, ps.segment), append(m.damaged, Chunk(positionIn(key)))
 	return m.batch.Set(key, ps.appendTo(nil), nil)
 }

@@ -29,9 +29,10 @@ func (d *db) writeRows(p *pebble.DB, b *pebble.Batch, size int, all rows) error 
 
 // gatherer holds rows of contents, in order, that wait for a file of their own.
 type gatherer struct {
-	db   *db
-	rows []*pb.Transfer_Row
-	size int
+	db      *db
+	rows    []*pb.Transfer_Row
+	size    int
+	written int // This counts the rows that have gone to a file or a batch.
 }
 
 // gatheredFile is about the size of those files, in bytes.
@@ -53,6 +54,7 @@ func (g *gatherer) write(p *pebble.DB, b *pebble.Batch) error {
 	return g.db.writeRows(p, b, size, func(set func(key, row []byte)) {
 		for _, row := range rows {
 			set(row.Key, row.Value)
+			g.written++
 		}
 	})
 }
