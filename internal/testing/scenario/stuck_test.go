@@ -2,8 +2,15 @@ package scenario
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -98,4 +105,41 @@ func TestASweepThatMeetsDamageGivesUpNoStoreThatCannotBeReplaced(t *testing.T) {
 	c.RunFor(time.Minute)
 	c.ends(c.newClient().put("next"), "v1")
 	c.keepDamagedStores(c.a, c.b)
+}
+
+// rotIndex damages every table of shard 1 that finds records by their IDs. No peer can lend those, since each store has its own seed.
+func (s *server) rotIndex() {
+	for _, name := range s.tables("store/shard-1") {
+		path := "store/shard-1/" + name
+		data := must.Get(io.ReadAll(must.Get(s.store.Open(path))))
+		table := must.Get(sstable.NewMemReader(data, sstable.ReaderOptions{}))
+		rows := must.Get(table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles))
+		if first := rows.First(); first != nil && first.K.UserKey[0] == 'i' {
+			must.Get(must.Get(s.store.OpenReadWrite(path, vfs.WriteCategoryUnspecified)).WriteAt([]byte{^data[8], ^data[9]}, 8))
+		}
+		must.Do(errors.Join(rows.Close(), table.Close()))
+	}
+}
+
+// Both are blocked at an entry that the sound replica has yet to get, and that has no row which would help them.
+func TestReplicasWithDamagedIndexesStayLongEnoughForASoundOneToCatchUp(t *testing.T) {
+	c := newCluster(t)
+	var verdicts []ledgerlock.Verdict
+	k := c.newClient()
+	for version := range 24 {
+		verdicts = append(verdicts, c.ends(k.put(strings.Repeat("x", 200<<10)), fmt.Sprint("v", version+1)))
+	}
+	c.RunFor(30 * time.Second)
+	for _, s := range []*server{c.a, c.b} {
+		s.kill()
+		s.rotIndex()
+		s.start()
+	}
+	c.fillUp(c.a, c.b)
+	c.c.kill()
+	c.awaitLeader(c.a, c.b)
+	c.ends(c.newClient().resolve(verdicts[3].ID), "unknown")
+	c.c.start()
+	c.RunFor(time.Minute)
+	c.ends(c.newClient().resolve(verdicts[3].ID), "v4")
 }
