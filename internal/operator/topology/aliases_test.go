@@ -44,7 +44,7 @@ func TestInitSeesTwoNamesForOneHost(t *testing.T) {
 	resolveOnly(t, twoNames)
 	for hosts, want := range map[string]string{
 		"n1 n2 n3 a1 a2 n1.example":   "anchor-3 shares the host 192.0.2.1 with node-1",
-		"n1 n2 n3 a1 192.0.2.2 a3":    "anchor-2 shares the host 192.0.2.2 with node-2",
+		"n1 n2 n3 a1 192.0.2.2 a3":    "192.0.2.2:7404 and n2:7401 lead there. Spell the host alike",
 		"n1 n2 n3 a1 a2 a1.example":   "anchor-3 shares the host 192.0.2.11 with anchor-1",
 		"n1 n2 here a1 a2 127.0.0.1":  "anchor-3 shares the host localhost with node-3",
 		"n1 n2 n3 n1 N2 n3.":          "",

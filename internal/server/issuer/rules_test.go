@@ -167,3 +167,20 @@ func TestOnlyTheFormerCAsListedClientsRenewAndOnlyThoseThatJoinedLeaveIt(t *test
 		must.Fail(t, failure(d.renews(c)), "not listed")
 	}
 }
+
+func TestAClientThatMayNotRenewReturnsWithItsExpiryAndNotAfterIt(t *testing.T) {
+	d, id := newDesk(), reader("a", "a/")
+	id.NoRenewal, id.Expires = true, d.now.Add(time.Hour)
+	enrolled := d.issues(id)
+	next := must.Get(d.ca.CA.Successor(nil, d.now))
+	d.own = must.Get(next.Issue(d.own.Identity, d.now))
+	d.Apply(register.ListClients(next, []pki.ClientKey{pki.ClientKeyOf(enrolled.Certificate, enrolled.Identity)})[0])
+	d.Apply(register.ListRenewed(next, []pki.ClientKey{pki.RenewedKey(enrolled.Certificate.PublicKey, "a")})[0])
+	d.now = d.now.Add(time.Minute)
+	returned := must.Get(d.renews(enrolled))
+	must.Equal(t, returned.CA, next.CA)
+	must.Equal(t, returned.Identity.Expires, enrolled.Identity.Expires)
+	must.Fail(t, failure(d.renews(returned)), "--no-renewal")
+	d.now = d.now.Add(time.Hour)
+	must.Fail(t, failure(d.renews(enrolled)), "--no-renewal")
+}
