@@ -166,7 +166,7 @@ func (c *Client) Close() error {
 // It connects if the client never has, and tries that for a second if the connection is lost. One client's IDs rise.
 func (c *Client) NewID(ctx context.Context) (ID, error) {
 	now, known := c.pool.Now()
-	if known && !c.pool.IsConnected() { // A loss may have raised the floor since, and the ID would be too old.
+	if known && !c.pool.KnowsFloor() { // A loss may have raised the floor since, and the ID would be too old.
 		_, _ = c.pool.CallWithin(ctx, newPing(), time.Second)
 		now, _ = c.pool.Now()
 	}

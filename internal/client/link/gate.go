@@ -43,6 +43,7 @@ type gate struct {
 	// closedAt is when the node first named a queue, since the gate last let a call through. It is 0 if the gate is open.
 	closedAt time.Duration
 	held     holdbacks
+	openings int // Each has emptied held.
 	// probe is the tag of the last ping that asked for the queue, which was sent at probedAt.
 	probe    uint64
 	probedAt time.Duration
@@ -79,7 +80,7 @@ func (p *Pool) noteQueue(g *gate, reply *pb.Reply, tag uint64, now time.Duration
 
 func (g *gate) open() {
 	g.held.wake()
-	*g = gate{}
+	*g = gate{openings: g.openings + 1}
 }
 
 // Holdback is a call that waits at a gate. Its owner calls Advance as for a [Call], until that ends it.
@@ -91,6 +92,7 @@ type Holdback struct {
 	patience time.Duration // The call had this much time when it came.
 	// The gate lets it through at until, whatever the node says.
 	until, deadline time.Duration
+	openings        int  // This was the gate's count when the call joined its list.
 	tooLate         bool // It is in the pool's list of that name.
 	ended           bool
 }
@@ -113,7 +115,7 @@ func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake 
 		g.closedAt = 0
 		return nil
 	}
-	h := &Holdback{pool: p, gate: g, conn: c, wake: wake, patience: patience, until: until, deadline: now + patience}
+	h := &Holdback{pool: p, gate: g, conn: c, wake: wake, patience: patience, until: until, deadline: now + patience, openings: g.openings}
 	g.held.add(h)
 	return h
 }
@@ -137,7 +139,12 @@ func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) 
 	}
 	h.pool.mu.Lock()
 	defer h.pool.mu.Unlock()
-	switch g, now := h.gate, h.pool.rt.Elapsed(); {
+	g := h.gate
+	if g.queue != 0 && h.openings != g.openings { // The gate has closed again before this call has seen it open.
+		h.openings = g.openings
+		g.held.add(h)
+	}
+	switch now := h.pool.rt.Elapsed(); {
 	case ctx.Err() != nil:
 		err = fmt.Errorf("the cluster is overloaded, so nothing was sent: %w", context.Cause(ctx))
 	case h.pool.closed:

@@ -64,6 +64,16 @@ func (k *keyNews) predict(now, period time.Duration) proof.KeyGeneration {
 	return 0
 }
 
+// KnowsFloor reports whether a node would have announced a new floor for IDs, or has named the floor within predictFor.
+func (p *Pool) KnowsFloor() bool {
+	if p.IsConnected() {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.keys.predicted && p.grams.path.stage == working && p.rt.Elapsed() < p.keys.informedAt+predictFor
+}
+
 // CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have
 // died silently, so its word holds only for half a period, or until the next rotation is due if that is later.
 // It also reports whether a client that has only the announced key may seal with that. It may not if a loss
