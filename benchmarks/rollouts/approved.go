@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -25,7 +26,8 @@ for root in r1 r2; do ssh-keygen -q -Y sign -n ledgerlock-policy -f $root <polic
 func (r rig) timeApproved(names []string, newID func() ledgerlock.ID) {
 	r.shell(makePolicy)
 	var writers sync.WaitGroup
-	for some := range slices.Chunk(names, len(names)/8+1) {
+	own := names[:min(len(names), cmp.Or(*kinds, len(names)))]
+	for some := range slices.Chunk(own, len(own)/8+1) {
 		writers.Go(func() {
 			for _, name := range some {
 				dir, text := filepath.Join(r.dir, "out", name), text()
@@ -35,6 +37,13 @@ func (r rig) timeApproved(names []string, newID func() ledgerlock.ID) {
 		})
 	}
 	writers.Wait()
+	for i := len(own); i < len(names); i++ { // The first stays alone, for the edit. A hard link to a symbolic one takes no inode.
+		if path := filepath.Join(r.dir, "out", names[i]); i < 2*len(own) {
+			must.Do(os.Symlink(filepath.Base(own[max(i-len(own), 1)]), path))
+		} else {
+			must.Do(os.Link(filepath.Join(r.dir, "out", names[len(own)+i%len(own)]), path))
+		}
+	}
 	const from = "--from out --match site/*"
 	n, id := len(names), newID()
 	r.approve("", n, from, "change", "approved")

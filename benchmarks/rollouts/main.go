@@ -28,6 +28,8 @@ var (
 	objects  = flag.Int("objects", 60000, "the `number` of appliances")
 	binary   = flag.String("binary", "", "the ledgerlock `command` (default: build it)")
 	shards   = flag.Int("shards", 0, "the `number` of shards (default: as for init)")
+	nodes    = flag.Int("nodes", 3, "the `number` of nodes")
+	kinds    = flag.Int("kinds", 0, "with -approved, make only this `number` of directories, and link the objects to those, which takes far less disk")
 	brief    = flag.Bool("brief", false, "leave out the diff and show, and stop after the first revert, which takes half the disk")
 	reports  = flag.Bool("reports", true, "give each appliance a report")
 	online   = flag.Int("online", 60000, "with -reports, the most `agents` that are connected")
@@ -50,7 +52,7 @@ func main() {
 		*binary = must.Get(local.Binary())
 	}
 	ctx := context.Background()
-	r := rig{command: *binary, Cluster: must.Get(local.Start(ctx, local.Options{Binary: *binary, Shards: *shards})), dir: must.Get(os.MkdirTemp("", "rollouts-"))}
+	r := rig{command: *binary, Cluster: must.Get(local.Start(ctx, local.Options{Binary: *binary, Shards: *shards, Nodes: *nodes})), dir: must.Get(os.MkdirTemp("", "rollouts-"))}
 	defer func() { must.Do(r.Close()); must.Do(os.RemoveAll(r.dir)) }()
 	r.client = must.Get(ledgerlock.New(r.AdminProfile(), ledgerlock.WithStateDir(filepath.Join(r.dir, "state")), func(s *setup.Client) {
 		s.OnMarkers = func(m setup.MarkerContents) { r.markerContents = m }
