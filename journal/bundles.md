@@ -37,6 +37,8 @@ At first the check got its file alone, and [relative includes failed](bugs/check
 So the check gets copies of the file's own directory. Includes that begin with `../` no longer work, as in 0.5. A link to the file from a neighbour, as from `sites-enabled`, now leads to the new contents.
 A bundle's copy alone would miss absolute includes, which Debian's `nginx.conf` has. Where the agent may mount, the copy therefore also lies over the real directory, for the check alone.
 
+Trying an agent that was not root found one fault that no test had: root added a directory, the repair moved the old tree aside and could not delete it, and its temporary name then blocked every later change. Such a tree now gets another name.
+
 ## The checks
 
 `TestADirectoryIsNeverAMixWheneverThePowerIsCut` cuts the power at each step of four changes, on real trees, and loses whatever was not synced. The search has two more sets of bounds, with edits and with envelopes that must be refused.

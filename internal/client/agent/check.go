@@ -53,11 +53,10 @@ func (d *driver) runCheck(ctx context.Context, e entry) error {
 	return d.runCommand(ctx, d.checkRunner, cmd, Version{d.Object, staged, e.version})
 }
 
-// checkFolder has the user's ID in its name, since only root could remove what a check of root's has left.
-func (t *target) checkFolder() string { return fmt.Sprint(t.folder(), "-check-", os.Geteuid()) }
+func (t *target) checkFolder() string { return t.folder() + "-check" }
 
 func (t *target) emptyCheckFolder() (*os.Root, error) {
-	if err := removeTree(t.checkFolder()); err != nil {
+	if err := vacate(t.checkFolder()); err != nil {
 		return nil, err
 	}
 	beside, err := os.OpenRoot(filepath.Dir(t.path))

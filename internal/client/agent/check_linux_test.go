@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-func TestWhatRootsCheckLeavesStopsNoCheckOfTheUser(t *testing.T) {
+func TestWhatRootLeavesStopsNoCheckOrChangeOfTheUser(t *testing.T) {
 	const user = 4711
 	home := must.Get(os.MkdirTemp("/tmp", "ledgerlock-home-")) // The user must be able to enter the directories above.
 	t.Cleanup(func() { _ = os.RemoveAll(home) })
@@ -25,6 +25,9 @@ func TestWhatRootsCheckLeavesStopsNoCheckOfTheUser(t *testing.T) {
 	must.Do(errors.Join(os.WriteFile("config", nil, 0o600), os.Chown("config", user, user)))
 	must.Get(a.target.read(io.Discard))
 	must.Do(os.MkdirAll(filepath.Join(a.target.checkFolder(), "cache", "entry"), 0o700))
+	tree := must.Get(findTarget("tree"))
+	tree.isDir = true
+	must.Do(errors.Join(os.MkdirAll("tree/roots/entry", 0o755), os.Chown("tree", user, -1)))
 
 	runtime.LockOSThread() // Only this thread is the user's.
 	defer runtime.UnlockOSThread()
@@ -39,4 +42,8 @@ func TestWhatRootsCheckLeavesStopsNoCheckOfTheUser(t *testing.T) {
 	must.Do(os.Chmod(a.target.checkFolder()+"/read-only", 0o500))
 	must.Do(must.Get(a.target.emptyCheckFolder()).Close())
 	must.Equal(t, len(must.Get(os.ReadDir(a.target.checkFolder()))), 0)
+	for _, text := range []string{"one", "two"} {
+		must.Do(tree.replace(bundleOf(text), func(string) {}))
+		must.Equal(t, string(must.Get(readTree("tree"))), string(bundleOf(text)))
+	}
 }

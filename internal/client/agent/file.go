@@ -115,7 +115,7 @@ func (t *target) checkTreeReplaceable() error {
 	}
 	trial := filepath.Join(filepath.Dir(t.path), t.temporary())
 	defer func() { _ = removeTree(trial) }() // The next change meets any error.
-	err := errors.Join(removeTree(trial), os.MkdirAll(trial+"/a", 0o700), os.MkdirAll(trial+"/b", 0o700))
+	err := errors.Join(vacate(trial), os.MkdirAll(trial+"/a", 0o700), os.MkdirAll(trial+"/b", 0o700))
 	if err == nil {
 		err = exchange(trial+"/a", trial+"/b")
 	}

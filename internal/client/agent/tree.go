@@ -324,7 +324,7 @@ func (t *target) replaceTree(dir, name, temporary string, contents []byte, reach
 			return err
 		}
 	}
-	if err := errors.Join(removeTree(staged), checkMounts(filepath.Join(dir, name))); err != nil {
+	if err := errors.Join(vacate(staged), checkMounts(filepath.Join(dir, name))); err != nil {
 		return err
 	}
 	parent, err := os.OpenRoot(dir)
@@ -366,7 +366,7 @@ func (t *target) dropTree(dir, name, temporary string) error {
 	staged := filepath.Join(dir, temporary)
 	err := errors.Join(t.disk.sync(host.DirAt(dir)), checkMounts(filepath.Join(dir, name)))
 	if err == nil {
-		err = removeTree(staged)
+		err = vacate(staged)
 	}
 	if err == nil && exists(filepath.Join(dir, name)) {
 		err = t.disk.exchange(filepath.Join(dir, name), staged)
@@ -378,6 +378,19 @@ func (t *target) dropTree(dir, name, temporary string) error {
 		_ = removeTree(staged) // The next change meets any error.
 	}
 	return err
+}
+
+// vacate frees a temporary name. What the agent may not remove, such as a directory that root has added, is moved aside,
+// since it must not hold up a change, or going back.
+func vacate(dir string) error {
+	if removeTree(dir) == nil {
+		return nil
+	}
+	for n := 1; ; n++ {
+		if aside := fmt.Sprint(dir, "-left-", n); !exists(aside) {
+			return os.Rename(dir, aside)
+		}
+	}
 }
 
 // removeTree is os.RemoveAll for a tree that may have read-only directories. It removes nothing if another file system is mounted in it.
