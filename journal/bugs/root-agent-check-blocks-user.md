@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Root gives that folder away too. That alone does not help if root's check has made a folder of its own in it, or an earlier release has left it. So an agent that can't remove it uses one beside it, named after its user. Root's next check removes the old one.
 
-**Test.** `agent.TestWhatRootsCheckLeavesStopsNoCheckOfTheUser`, which needs root.
+**Test.** `agent.TestWhatRootLeavesStopsNoCheckOrChangeOfTheUser`, which needs root.
 
 **Cost.** Each check syncs a directory.

@@ -152,7 +152,8 @@ func (p *diffPrinter) compare(d *pendingDiff) {
 func (d *pendingDiff) describe(old, next envelope.Envelope, showSecrets bool) string {
 	var text strings.Builder
 	addHunks := func(path string, before, after []byte) {
-		if text.WriteString(hunks(before, after)); !bytes.Equal(before, after) && !(isText(before) && isText(after)) {
+		text.WriteString(hunks(before, after))
+		if !bytes.Equal(before, after) && (!isText(before) || !isText(after)) {
 			d.unseen = append(d.unseen, path)
 		}
 	}

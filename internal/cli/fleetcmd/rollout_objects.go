@@ -209,7 +209,7 @@ func (o *objectChoice) addFiles(names []string, dir string) ([]string, error) {
 			}
 			kind = info.Mode()
 		}
-		if kind.IsDir() && !(covered && o.packs(name)) {
+		if kind.IsDir() && (!covered || !o.packs(name)) {
 			if names, err = o.addFiles(names, name+"/"); err != nil {
 				return nil, err
 			}

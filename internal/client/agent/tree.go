@@ -75,7 +75,7 @@ func (r *treeReader) addEntries(dir *os.Root, prefix string) error {
 	}
 	names, err := f.Readdirnames(envelope.MaxEntries + 1)
 	_ = f.Close() // Nothing was written.
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	slices.Sort(names)
