@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The [earlier fix](root-makes-state-directory-its-own.md) left out the folder with the check's copy. That was root's, with mode 0700, and each check begins by removing it.
 
-**Fix.** Root gives that folder away too. That alone does not help if root's check has made a folder of its own in it, or an earlier release has left it. So an agent that can't remove it uses one beside it, named after its user. Root's next check removes the old one.
+**Fix.** An agent that can't remove the check's folder moves it aside. That folder now lies beside the file, where the agent may rename it.
 
 **Test.** `agent.TestWhatRootLeavesStopsNoCheckOrChangeOfTheUser`, which needs root.
 
-**Cost.** Each check syncs a directory.
+**Cost.** What was moved aside stays until root removes it.
