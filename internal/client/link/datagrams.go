@@ -106,7 +106,7 @@ func (p *Pool) reviewDatagram(ctx context.Context, w *Call, now time.Duration) (
 	if wait = p.watchPath(now); g.path.stage == dark {
 		wait = min(wait, p.seekConnection(w, now))
 	}
-	switch {
+	switch w.resendAt = g.path.putOff(w.resendAt, w.copiedAt); {
 	case !w.byDatagram:
 		return 0
 	case !g.path.mayResend():

@@ -140,9 +140,14 @@ func (p *path) resendAfter(copies int) time.Duration {
 	return max(wait, p.timing.roundTrip*3/2) + host.Jitter(wait/4) - wait/8
 }
 
-// leastResend is resendAfter by the round trip alone.
+// leastResend is resendAfter once a pong has shown that nothing holds the call up. A first copy is then due at once, as after TCP's loss probe.
 func (p *path) leastResend(copies int) time.Duration {
-	return min(minResend<<min(max(copies-1, 0), 3), maxResend) + p.timing.roundTrip*3/2
+	return min(minProbeWait<<min(2*max(copies-1, 0), 5), maxResend) + p.timing.roundTrip*3/2
+}
+
+// putOff returns when to send a copy that is due at some time. A node that is behind probably has the last one in its queue.
+func (p *path) putOff(due, copiedAt time.Duration) time.Duration {
+	return max(due, min(p.busyUntil, copiedAt+maxResend))
 }
 
 // mayResend is false while a probe is unanswered. More copies would only add to whatever has lost that.
