@@ -21,7 +21,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// Client speaks to one cluster as one identity. It is safe for concurrent use, and while idle sends nothing but the renewal of its certificate.
+// Client speaks to one cluster as one identity. It is safe for concurrent use, and while idle sends nothing but a rare ping, and its renewals.
 type Client struct {
 	rt       host.Runtime
 	cluster  pki.ClusterID
@@ -58,7 +58,7 @@ func WithStateDir(dir string) Option { return func(s *setup.Client) { s.StateDir
 // the client uses none, and remembers heads only while it lives.
 func WithIntentStore(store IntentStore) Option { return func(s *setup.Client) { s.Intents = store } }
 
-// WithDialer replaces TCP. The client runs mutual TLS over what dial returns.
+// WithDialer replaces TCP. The client runs mutual TLS over what dial returns, and sends no datagrams.
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
 	return func(s *setup.Client) { s.Dial, s.DialUDP = dial, nil }
 }
@@ -163,7 +163,7 @@ func (c *Client) Close() error {
 }
 
 // NewID mints an ID from the authority's time, since this machine's clock may have gone back with its disk.
-// It connects if the client never has, and tries that for a second if the connection is lost. One client's IDs rise.
+// It asks a node if the client never has, and tries that for a second if the client has no connection. One client's IDs rise.
 func (c *Client) NewID(ctx context.Context) (ID, error) {
 	now, known := c.pool.Now()
 	if known && !c.pool.KnowsFloor() { // A loss may have raised the floor since, and the ID would be too old.

@@ -275,6 +275,9 @@ func (p *Pool) hearOnConnection(c *conn, reply *pb.Reply, recovered bool, now ti
 	if reply.KeyGeneration != 0 {
 		p.keys.informant, p.keys.informedAt, p.keys.predicted = c, now, false
 	}
+	if reply.Status != pb.Reply_DENIED { // A node greets even a client that has been revoked.
+		p.search.pace.answered()
+	}
 	if g := p.grams; g != nil && g.path.stage == dark {
 		g.wakeCalls()
 	}

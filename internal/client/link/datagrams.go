@@ -302,7 +302,7 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 			p.hearByDatagram(f, tag, reply, now)
 			p.judgeService(reply, now)
 		}
-	case reply.NeedsTicket:
+	case reply.NeedsTicket, w == nil && reply.Status == pb.Reply_DENIED: // A ping needs no rights, so the holder has been revoked.
 		p.dropTicket(now)
 	case reply.WrongDateMs != 0:
 		p.correctDate(f, w, reply.WrongDateMs, now)

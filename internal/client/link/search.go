@@ -226,7 +226,6 @@ func (s *search) triedLearned() bool {
 func (s *search) succeeded() {
 	s.dials, s.reachedIn, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, 0, nil, nil
 	s.refusalTook, s.refusers, s.tried = 0, nil, nil
-	s.pace.answered()
 }
 
 // movesOn reports whether the client may leave a node that can't serve, and if so counts that. The fault may as well be the shard's,

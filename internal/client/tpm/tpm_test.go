@@ -58,3 +58,21 @@ func TestAKeyFreesTheCopiesThatKilledSignersHaveLeftAndNoOtherKey(t *testing.T) 
 	must.Equal(t, ecdsa.VerifyASN1(key.public, digest, must.Get(key.Sign(nil, digest, crypto.SHA256))), true)
 	must.Equal(t, fill(), room)
 }
+
+func TestOnlyItsOwnTPMAndSeedGiveAKeysSecret(t *testing.T) {
+	socket := startEmulator(t)
+	key, other := must.Get(NewKey(socket)), must.Get(NewKey(socket))
+	secret := string(must.Get(key.Secret("one")))
+	must.Equal(t, len(secret), 32)
+	for range 5 { // Killed processes leave more copies than the TPM has room for.
+		chip := must.Get(open(socket))
+		_, _ = tpm2.CreatePrimary{PrimaryHandle: tpm2.TPMRHOwner, InPublic: tpm2.New2B(key.hmacTemplate())}.Execute(chip)
+		must.Do(chip.Close())
+	}
+	copied := must.Get(Parse(key.Block()))
+	must.Equal(t, string(must.Get(copied.Secret("one"))), secret)
+	copied.device = startEmulator(t)
+	for _, differs := range [][]byte{must.Get(key.Secret("two")), must.Get(other.Secret("one")), must.Get(copied.Secret("one"))} {
+		must.Equal(t, string(differs) == secret, false)
+	}
+}

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 // ticketed is a client whose ways to the cluster are counted.
 type ticketed struct {
 	*client
+	identity            pki.Identity
 	credentials         *pki.Credentials
 	addresses           []string
 	version             int
@@ -42,7 +44,7 @@ func (c *cluster) newUnticketed(addresses ...string) *ticketed {
 	if addresses == nil {
 		addresses = []string{"a", "b", "c"}
 	}
-	k := &ticketed{client: &client{Machine: c.NewMachine("appliance"), cluster: c, disk: c.NewDisk("state")}, credentials: c.issue(applianceID), addresses: addresses}
+	k := &ticketed{client: &client{Machine: c.NewMachine("appliance"), cluster: c, disk: c.NewDisk("state")}, identity: applianceID, credentials: c.issue(applianceID), addresses: addresses}
 	c.OnConnect = func(pipe *machine.Pipe) {
 		if pipe.From == k.process {
 			k.dials++
@@ -53,7 +55,7 @@ func (c *cluster) newUnticketed(addresses ...string) *ticketed {
 }
 
 func (k *ticketed) start() {
-	k.process = k.Start(applianceID, func(p *machine.Process) { p.NewSignal().Wait(p.Context(), host.Forever) })
+	k.process = k.Start(k.identity, func(p *machine.Process) { p.NewSignal().Wait(p.Context(), host.Forever) })
 	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: k.credentials, Addresses: k.addresses}, func(s *setup.Client) {
 		s.Runtime, s.Network, s.Dir = k.process, k.process, k.process.Dir(k.disk)
 		s.OnAnswer = func(byDatagram bool) {
@@ -419,4 +421,87 @@ func TestTheGateOfDatagramsHoldsAWriteUntilItsNodeCallsOrFails(t *testing.T) {
 			end(c, k, w)
 		})
 	}
+}
+
+func TestAFleetsWatchesReturnInTurnAndMissNothingMeanwhile(t *testing.T) {
+	const fleet = 40
+	c := newCluster(t)
+	var watches []*watching
+	for range fleet {
+		watches = append(watches, c.newClient().watch(ledgerlock.Head{}))
+	}
+	c.RunFor(3 * time.Second)
+	connected := func() (n int) {
+		for _, w := range watches {
+			n += c.connectionsOf(w.process)
+		}
+		return n
+	}
+	each(c.nodes, func(s *server) { s.SpareHandshakes = 1 })
+	each(c.nodes, (*server).restart)
+	c.RunFor(3 * time.Second)
+	c.fill(1, 2)
+	must.Equal(t, connected() < fleet/2, true)
+	for _, w := range watches {
+		must.Equal(t, c.eventually(func() bool { return strings.HasSuffix(w.story(), "v1 v2") }), true)
+	}
+	c.RunFor(fleet * time.Second)
+	must.Equal(t, connected(), fleet)
+	c.fill(3, 3)
+	c.RunFor(4 * moment)
+	for _, w := range watches {
+		must.Equal(t, strings.HasSuffix(w.story(), "v1 v2 v3"), true)
+	}
+}
+
+func TestASingleRestartedWatcherConnectsAtOnce(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	k.restart()
+	k.watch(ledgerlock.Head{Version: 2})
+	c.RunFor(moment)
+	must.Equal(t, k.connections(), 1)
+	c.RunFor(5 * time.Minute)
+	must.Equal(t, k.dials, 1)
+}
+
+func TestARevokedClientWithATicketIsDeniedAndSlowsDown(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	must.Get(c.officer().revoke(applianceID.Name).wait())
+	denied := 0
+	k.process.Go(func() {
+		for {
+			ctx, cancel := k.process.WithTimeout(time.Minute)
+			if _, err := k.Head(ctx, object); errors.Is(err, ledgerlock.ErrDenied) {
+				denied++
+			} else {
+				t.Errorf("a read ended with %v", err)
+			}
+			cancel()
+			host.Sleep(k.process.Context(), k.process, time.Second/2)
+		}
+	})
+	c.RunFor(5 * time.Minute)
+	must.Equal(t, denied > 0, true)
+	if k.dials > 100 {
+		t.Errorf("it has made %d connections", k.dials)
+	}
+}
+
+func TestATicketIsRenewedInTheBackgroundAfterHalfOfItsLife(t *testing.T) {
+	c := newCluster(t)
+	k := c.newUnticketed()
+	k.process.Kill()
+	expiring := applianceID
+	expiring.Expires = machine.Epoch.Add(c.Now() + 4*time.Minute) // That ends its tickets too.
+	k.credentials, k.identity = c.issue(expiring), expiring
+	k.start()
+	k.commitNext()
+	k.dials = 0
+	c.RunFor(115 * time.Second)
+	must.Equal(t, k.dials+k.connections(), 0)
+	c.RunFor(70 * time.Second)
+	must.Equal(t, k.dials > 0, true)
+	k.commitsByDatagram()
 }

@@ -1,0 +1,58 @@
+# Datagrams in the client
+
+**A client sends small calls to one node, settles every doubt with one kind of probe, and falls back only once TLS has answered where datagrams have not.**
+
+## The problem
+
+A cold commit cost a handshake, and a fleet that returned cost one each. Tickets remove that, but a connection did more than carry bytes.
+It sent lost packets again, showed that its node was alive, held a client back in an overload, and brought news. Each of those needed a counterpart, and many firewalls pass only TCP.
+
+## One probe for every doubt
+
+A call without a reply may have met a lost packet, a slow node, a dead node, a path that drops large datagrams, or a firewall. We considered three ways to tell them apart.
+
+| Way | Why not, or why |
+|---|---|
+| Send the call again, to another node | In an overload each copy is served in full. A prototype that did the like kept 52 to 74% of its peak. |
+| Have the node acknowledge each copy | A short acknowledgement passes a path that drops the long reply, so the client would never fall back. |
+| **A ping that fills a datagram both ways** | The loop answers it at once, with its queue. A pong rules out all but a lost packet and a slow node. |
+
+The same probe proves a new ticket, fetches the list of nodes, tests a leader before the client moves there, and finds the heal. So a client only ever moves to a node that has just answered.
+A reply to a later call does not end a silence, since only the older call's datagrams may be too large.
+
+Silence alone never causes a fallback. Otherwise every partition would end in a storm of handshakes, which is what tickets are for. The client dials beside its probes, and takes whichever answers first.
+
+We did not search for a larger MTU. A random commit of 1 KiB takes two datagrams of 1,200 bytes, and would only barely fit one of 1,472.
+
+## Overload
+
+An earlier study of [the gate](shedding-late-calls.md) found that a timer alone is a guess. So datagrams have the same gate: a reply names the queue, the library holds new writes back before their intents, and the node calls its clients back.
+These are single runs on a busy shared machine, with 30,000 clients and a patience of 1 s. The load went from 10,000/s to 70,000 for 7 s, on three server cores.
+
+| | Commits in each second of the overload, thousands | Left in doubt | Dials | p99 in the second second after it |
+|---|---|--:|--:|--:|
+| Datagrams | 13, 20, 28, 27, 33, 32, 33 | 6,351 | 118 | 31 ms |
+| TLS | 15, 23, 35, 20, 15, 39, 30 | 241 | 0 | 228 ms |
+
+The rates are alike, but datagrams left more callers in doubt. We think that is because a client that predicts its keys sends its first write blind, where more clients over TLS first fetch keys, and so hear of the queue. We did not trace it.
+On two cores of that machine at a load average near 300, both collapsed: datagrams to nothing, with 8,484 dials, and TLS to a mean of 3,800/s, with 3,386. A node that can't answer a probe within 700 ms looks dead.
+
+## What a client no longer hears
+
+[client.md](../docs/internals/client.md#without-a-connection) lists each notice with its counterpart. The scenarios found two that are not equal.
+
+- **A loss or an emergency is on no schedule.** With keys predicted for a whole period, the first commit after an accepted loss had an ID below the new floor, and stayed unknown for good.
+  We thought of minting a new ID when the only copy is answered as too old. But that status has no proof, so the thief of a ticket key could have a change committed twice.
+  Now a prediction holds for 10 s after the last reply. That costs a round trip for a client that commits less often, and leaves a window of 10 s.
+- **News comes by polling.** An idle client was stranded when all its nodes were replaced within seconds. It now pings about as often as TCP's keep-alives went, which leaves a window of 30 s, or 4 minutes on a distant link.
+  Keeping the connection open would close that, but a node would again need a file and 17 KiB for each client.
+
+## The saved ticket
+
+We first meant to seal a ticket only for a key in a TPM. But a key may also be in a `key_file` on another disk, and a state directory may be backed up without its profile. So the file is always encrypted under a secret from the private key: by HKDF for a key in memory, and by an HMAC in the TPM.
+
+## Wrong guesses
+
+- **Doubling the wait after each false alarm,** as connections do. When the two transports shared that count, a slow node stretched the test of a dead connection to seconds, and writes failed after the overload had ended. A pong already says for how long its node may be silent, so datagrams have no such count.
+- **Waiting out RFC 6298's time-out after a prompt pong.** With delays of up to 3 s the estimate rose to its cap, and one commit took 8 s. And each lost packet cost 560 ms. A pong that names no queue now brings the copy forward.
+- **A call back has the tag of the reply that closed the gate.** The node may have answered a later call that its caller had given up. The client now takes a call back with any tag, since a replay only lets one write through.
