@@ -1,6 +1,83 @@
 # One rule for rounds
 
+**A stage begins a batch at once, unless it would gain too little, or the processors can't afford it.** The code is `host/pace.go`, and [node.md](../docs/internals/node.md#batching) has the constants.
+
+## The problem
+
+On separate machines a commit [took 24 ms at 20,000/s](where-the-time-goes.md), where the network and the disks need 6.3, while half of the nodes' cores were idle. Five rules set the rounds:
+
+| Rule | What was wrong with it |
+|---|---|
+| [By a node's rate](pacing.md) | It knew nothing of the node's size. |
+| [By a write's time](pacing-small-nodes.md) | It took a round trip of 2 ms, or a slow sync, for a shortage of processors. A node then synced 185 times a second at any rate. |
+| [In step](many-nodes.md), on a crowded machine | It was a mode of its own. |
+| [By distance](one-round-trip.md) | Only between sites could more than two entries, or two records, be under way. Elsewhere a call waited for a third of a round trip, twice. |
+| [In the anchors](pacing-small-nodes.md#anchors) | An anchor that waits saves syncs, but none of the packets that are most of its work. |
+
+## Making it show on one machine
+
+`benchmarks/machines.sh` gives each process a network namespace, with 2 ms between any two, and can stop one at a time in bursts. A trial build logged each stage. These are single runs of 4 or 5 s on a quiet machine,
+with four nodes of 4 cores, five anchors and 12,000 clients over TLS. Each cell is p50 / p99 in ms, and the stages are those of the median node.
+
+| | Least | 200/s, before | After | 20,000/s, before | After, with no round |
+|---|--:|--:|--:|--:|--:|
+| **A caller's time** | 5.8 | 9.2 / 14 | 7.9 / 12 | 15.2 / 28 | 11.8 / 72 |
+| Read, and waiting to be proposed | 0 | 0.1 / 4 | 0.1 / 0 | 2.2 / 8 | 0.5 / 1 |
+| Proposed, until applied | 3.8 | 6.1 / 8 | 4.6 / 7 | 7.9 / 13 | 6.7 / 13 |
+| Of that, waiting for the log | 0 | 0 / 1 | 0 / 0 | 0.6 / 3 | 0.4 / 2 |
+| The node's sync | 0.4 | 0.5 / 1 | 0.4 / 1 | 0.7 / 2 | 0.6 / 2 |
+| To the anchors and back, with their sync | 2.4 | 3.0 / 5 | 2.9 / 6 | 3.7 / 9 | 4.2 / 10 |
+| A shard's entries a second | | 50 | 50 | 245 | 1,090 |
+| Server CPU for a commit, µs | | 5,700 | 5,600 | 182 | 324 |
+
+The least is five hops of 1 ms, and two syncs of 0.4: to the leader, a follower, its anchors, the leader and the client. Without relays there are six hops.
+The callers' p99 of 72 ms lay outside the nodes. It was 22 to 82 ms in eight runs whose stages hardly differed, and at 60,000/s both builds fell behind, the new one with half of its cores idle. We take that for the emulated link, whose three threads then slept between packets.
+
+## The options
+
+| The round follows | Outcome |
+|---|---|
+| Nothing: each stage goes when it is free | Enough below about half of the processors. [At the peak](pacing.md) it costs 6 to 15% of the CPU, and a crowded machine falls behind. |
+| The machine's idle time | Not built. Work that gives way to the node, as other containers' may, would keep its rounds at their longest. |
+| The process's processor time | Not built. On the borrowed machines it was 0.8 cores of 4 while 1.6 were idle, and 1.5 at saturation. |
+| **That, and the time that its threads wait for a core** | Chosen. By that measure the same nodes had 2.3, 1.8 and 0.1 cores to spare, where 1.6, 1.4 and 0.4 were idle. |
+
+| The number under way follows | Outcome |
+|---|---|
+| A fixed window | Its batches leave together and return together, so the next call waits a whole trip. |
+| An eighth of the average trip | Not built. A stall would leave long rounds behind it. |
+| **An eighth of the age of the oldest batch** | Chosen. It has no state, and the number under way grows only with the logarithm of a stall. |
+
+**Our first form was 3 ms over the idle cores.** On loopback at 20,000/s that gave rounds of 2 ms and a p50 of 5.1 ms, beside 4.9 before and 4.0 with no round. So only the last core counts now.
+With no round and no least spacing, a shard made 2,200 entries a second at 382 µs a commit. A quarter of a trip in place of an eighth made 1,500 at 346 µs, with the same p50.
+But that would have added over 1 ms between sites, so the spacing stayed an eighth, and got a floor of 0.7 ms.
+
 ## The question for separate machines
 
 One machine shows what shorter rounds gain over a round trip of 2 ms. It can't show what they cost where each packet passes a tunnel on the node's own cores, and each sync commits a journal.
 How short a round can such nodes and their anchors afford, do relays still pay there, and does the gain hold beside release 0.5? Eight nodes are the fewest that crowd five anchors.
+
+## What each change gains by itself
+
+[The trial build](one-rule-for-rounds.patch) changed its settings every 3 s by the clock, so all met the same hosts. Eight nodes of 4 cores and five anchors of 2 served 24,000 clients over TLS.
+Each figure is the median of four seconds at 20,000/s, or of two at 55,000/s. Two nodes lost 17 to 25% of their time to their hosts and set the callers' p99, so the tails here are the median node's.
+
+| Setting | 20,000/s: p50 | Entry, p50 / p99 | Sync, p50 | Anchors, p50 / p99 | A node's cores | 55,000/s: p50 |
+|---|--:|--:|--:|--:|--:|--:|
+| No round, with relays | 17.5 | 9.5 / 19 | 0.9 | 5.5 / 15 | 0.90 | 24.8 |
+| No round, no relays | 15.9 | 8.6 / 17 | 0.9 | 3.9 / 11 | 0.91 | 27.7 |
+| 2 ms, with relays | 16.4 | 8.6 / 18 | 1.0 | 4.7 / 14 | 0.85 | 23.5 |
+| 2 ms, no relays | 15.4 | 8.1 / 18 | 1.0 | 3.1 / 9 | 0.90 | 24.3 |
+| 2 ms, without zeros ahead of the log | 15.9 | 9.7 / 19 | **2.3** | 3.2 / 8 | 0.82 | 25.3 |
+| 2 ms, to all five anchors | 15.1 | 7.9 / 14 | 1.1 | 3.1 / **6** | 0.86 | 22.8 |
+| 3 ms | 15.0 | 7.9 / 14 | 1.1 | 2.8 / 8 | 0.78 | 24.1 |
+| 3 ms, with syncs each 0.9 | 15.2 | 7.6 / 15 | 0.8 | 3.9 / 10 | 0.82 | 23.9 |
+| 3 ms, with entries each 0.9 | 15.5 | 8.2 / 17 | 1.1 | 3.0 / 8 | 0.85 | 26.0 |
+| 5 ms | 18.6 | 9.8 / 19 | 1.3 | 2.8 / 8 | 0.74 | 27.1 |
+
+- **We expected the shortest round to win while cores were idle. It lost,** since the anchors' packets queued, although their machines were only half busy. From 0 to 3 ms the median is flat or falls.
+  So anchors now say what they can afford, and their price puts these machines at about 2 ms.
+- **Relays gain 1.3 ms on an idle cluster** (the first table), and 0.3 at 20,000/s on one machine, for a tenth more CPU. Here they cost 1 to 1.6 ms, since they double the anchors' packets. So within a site they are used only while the round is zero.
+- **A node's sync took five times the disk's because of the file system's journal.** A segment's space is only set aside, so each write changed its extents. [We had rejected zeroing ahead](entry-bytes.md) for a busy log, on a disk without a journal.
+  Now only writes of up to 64 KiB do it. That takes 1.3 ms off a sync here, and nothing on a disk without a journal. It doubles the bytes of a log whose writes are short.
+- **More anchors cut their p99 by a third.** A node now writes to one more than a majority, so that one stall costs nothing, unless its round is the longest. We measured all five, and not four.
