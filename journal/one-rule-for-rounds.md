@@ -81,3 +81,59 @@ Each figure is the median of four seconds at 20,000/s, or of two at 55,000/s. Tw
 - **A node's sync took five times the disk's because of the file system's journal.** A segment's space is only set aside, so each write changed its extents. [We had rejected zeroing ahead](entry-bytes.md) for a busy log, on a disk without a journal.
   Now only writes of up to 64 KiB do it. That takes 1.3 ms off a sync here, and nothing on a disk without a journal. It doubles the bytes of a log whose writes are short.
 - **More anchors cut their p99 by a third.** A node now writes to one more than a majority, so that one stall costs nothing, unless its round is the longest. We measured all five, and not four.
+
+The patch applies to `3e03c98b`. It has the trace too.
+
+## Beside release 0.5, on separate machines
+
+The same 27 machines ran both, in this order: 0.5 and this build with 8 nodes, this build and 0.5 with 4, 0.5 and this build with 16, and this build with 16 shards on 8 nodes.
+Nodes had 4 cores and five anchors 2. A round trip took about 3 ms, through tunnels with an MTU of 60,000. The fleet had 60,000 clients, on 14 machines, or on 6 beside 16 nodes.
+This build also has datagrams, and leaders that give way sooner, so not all of the difference is this rule's. Each figure is one step of 5 to 12 s in one run. Every answer and every head was right.
+0.5's run with 4 nodes is missing, since its objects were not ready in time.
+
+| Nodes | Commits/s | 0.5: p50 / p90 / p99, ms | Time stolen from each node, % | This build | Time stolen, % |
+|--:|--:|--:|---|--:|---|
+| 4 | 200 | | | 11.8 / 16 / 29 | 0 6 0 4 |
+| | 20,000 | | | 17.5 / 48 / 136 | 0 7 0 28 |
+| | 37,500 | | | 30 / 79 / 164 | 0 5 1 49 |
+| | Saturated | | | 58,000/s | 4 6 5 50 |
+| 8 | 200 | 15.5 / 20 / 42 | 0 2 0 0 0 1 0 0 | 13.6 / 23 / 42 | 0 9 0 36 0 1 0 4 |
+| | 20,000 | 21.5 / 30 / 42 | 2 5 1 0 1 2 1 0 | 16.1 / 30 / 60 | 1 14 0 38 0 1 1 7 |
+| | 30,000 | 22.0 / 31 / 49 | 1 3 1 0 1 1 1 0 | 16.3 / 31 / 57 | 1 12 0 22 0 2 1 6 |
+| | With four busy loops on a node | 23.2 / 40 / 75 | 1 3 11 0 1 2 2 1 | 19.8 / 38 / 83 | 1 12 10 16 0 1 1 7 |
+| | With two on an anchor | 24.8 / 36 / 61 | 2 10 0 1 0 1 2 5 | 16.9 / 30 / 53 | 0 13 0 9 0 1 1 6 |
+| | 75,000 | 42 / 69 / 121 | 1 8 0 1 0 1 1 4 | 33 / 76 / 204 | 2 9 0 18 2 1 2 8 |
+| | Saturated | 136,000/s | 8 7 2 6 6 10 8 10 | 130,000/s | 6 6 4 28 3 6 5 6 |
+| 8, with 16 shards | 200 | | | 11.6 / 17 / 30 | 0 6 0 30 0 1 0 1 |
+| | 20,000 | | | 15.0 / 27 / 59 | 0 11 0 40 0 1 1 2 |
+| | 30,000 | | | 16.6 / 29 / 55 | 0 11 0 43 1 1 1 2 |
+| | With the loops on a node | | | 19.7 / 34 / 59 | 0 12 11 37 0 3 0 2 |
+| | With those on an anchor | | | 17.5 / 30 / 49 | 0 10 0 46 0 1 1 2 |
+| | 75,000 | | | 32 / 74 / 173 | 2 12 1 33 1 2 2 2 |
+| | Saturated | | | 96,000/s | 4 14 4 41 2 6 3 3 |
+| 16 | 200 | 16.1 / 26 / 54 | 18 and 18; the rest up to 2 | 11.7 / 18 / 25 | 28; the rest up to 3 |
+| | 20,000 | 25.2 / 45 / 93 | 34, 33, 12, 8; up to 2 | **14.8 / 23 / 41** | 32, 15, 13, 11; up to 4 |
+| | 55,000 | 33.5 / 68 / 213 | 25, 19, 18, 8; up to 2 | **21.0 / 38 / 86** | 33, 9, 7, 7, 6; up to 2 |
+
+Anchors lost at most 5%, but for one step with 11. In most steps, two to four of the load's machines lost 8 to 53%. The loops' rows count from 2 s after their start.
+
+**Only the runs with 16 nodes met like hosts.** One machine's host was calm during 0.5's run with 8 nodes, and then took up to half of its time, even while it led nothing.
+[The phases](where-the-time-goes.md#after-the-new-rounds) are beside those of the earlier build.
+
+| Goal | Outcome |
+|---|---|
+| At 20,000/s, p50 within 1.25 times the idle cluster's | 1.18 and 1.29 with 8 nodes, 1.26 with 16, and 1.48 with 4. 0.5 had 1.39 and 1.57. **Missed,** but for one run. |
+| p99 within 30 ms there | **Missed:** 41 to 136 ms. Inside the nodes whose hosts took under 5%, it was 21 to 35 ms, but for one with 48. |
+| p99 under 50 ms at half of saturation | **Missed,** and with 8 nodes it was worse than 0.5's on calmer hosts. |
+| The idle p50 and the saturation are no worse | The first is better. The second was 4% lower with one node losing 28% of its time, so that is open. |
+| An anchor with half its processor costs nothing | p50 rose by 0.6 and 0.9 ms, and p99 fell. With 0.5 they rose by 2.8 and 12 ms. |
+
+## What stands in the way
+
+- **The slowest machine.** With 16 nodes at 20,000/s, the twelve whose hosts took under 5% had p99s of 21 to 33 ms, and the rest up to 43. At 55,000/s it was 24 to 58, beside 31 to 212.
+- **A leader's successor.** With 8 nodes at 75,000/s, nodes that led 10,000 to 12,000 a second had means of 17 to 25 ms, beside 27 to 46 with 0.5. But three gave their shards away, and two successors had means of 32 and 43 ms.
+  The three went on forwarding their clients' calls, with means of 52 to 83 ms.
+- **Packets.** At 20,000/s on 8 nodes, a node's process takes 26% of its machine in place of 16, and an anchor's machine is half busy in place of 29%. A round of 2 ms is what the anchors can afford.
+  Raft's messages go one way on each connection, so TCP's acknowledgements travel alone. We did not try to pair them.
+- **Not traced:** what garbage collections, checkpoints and sweeps add. An entry's p99 was about twice its p50 in every trial, so the rest is not in the stages that we timed.
+- A node of one core counts its own threads' waits for each other, so it reaches long rounds at about 40% of that core. We did not measure what that costs.
