@@ -56,6 +56,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [fleet-limit](fleet-limit.md): The roofline of a fleet's commit, and the tuning that did not help.
 - [timer-slack](timer-slack.md): More timer slack for a server's threads.
 - [dormant-groups](dormant-groups.md): How a node repeats the heartbeats of its idle replicas.
+- [one-rule-for-rounds](one-rule-for-rounds.md): The rule that replaced five for batching, and its runs on separate machines.
 - [many-nodes](many-nodes.md): Keeping the nodes of one crowded machine in step.
 - [huge-pages](huge-pages.md): Huge pages for a node's heap.
 - [calls](calls.md): A call states its origin, only `access` makes its caller, and one table has every kind.

@@ -1,6 +1,6 @@
 # Many nodes on one machine
 
-**Where a machine has at least two nodes for each core, each runs one thread, and all keep their rounds in step.** The code is `host/instep.go` and `daemon/threads.go`.
+**Where a machine has at least two nodes for each core, each runs one thread, and all keep their rounds in step.** The threads are set in `daemon/threads.go`. Keeping in step has since become part of [the one rule for rounds](one-rule-for-rounds.md).
 
 ## The problem
 

@@ -115,7 +115,7 @@ This build also has datagrams, and leaders that give way sooner, so not all of t
 | | 20,000 | 25.2 / 45 / 93 | 34, 33, 12, 8; up to 2 | **14.8 / 23 / 41** | 32, 15, 13, 11; up to 4 |
 | | 55,000 | 33.5 / 68 / 213 | 25, 19, 18, 8; up to 2 | **21.0 / 38 / 86** | 33, 9, 7, 7, 6; up to 2 |
 
-Anchors lost at most 5%, but for one step with 11. In most steps, two to four of the load's machines lost 8 to 53%. The loops' rows count from 2 s after their start.
+Anchors lost at most 5%, but for one step with 11. In many steps, up to four of the load's machines lost 8 to 53%. At 200/s nearly every client has been quiet for several rotations. The loops' rows count from 2 s after their start.
 
 **Only the runs with 16 nodes met like hosts.** One machine's host was calm during 0.5's run with 8 nodes, and then took up to half of its time, even while it led nothing.
 [The phases](where-the-time-goes.md#after-the-new-rounds) are beside those of the earlier build.
@@ -123,16 +123,16 @@ Anchors lost at most 5%, but for one step with 11. In most steps, two to four of
 | Goal | Outcome |
 |---|---|
 | At 20,000/s, p50 within 1.25 times the idle cluster's | 1.18 and 1.29 with 8 nodes, 1.26 with 16, and 1.48 with 4. 0.5 had 1.39 and 1.57. **Missed,** but for one run. |
-| p99 within 30 ms there | **Missed:** 41 to 136 ms. Inside the nodes whose hosts took under 5%, it was 21 to 35 ms, but for one with 48. |
+| p99 within 30 ms there | **Missed:** 41 to 136 ms. Inside the nodes whose hosts took under 5%, it was 21 to 35 ms, but for two with 48 and 49. |
 | p99 under 50 ms at half of saturation | **Missed,** and with 8 nodes it was worse than 0.5's on calmer hosts. |
 | The idle p50 and the saturation are no worse | The first is better. The second was 4% lower with one node losing 28% of its time, so that is open. |
 | An anchor with half its processor costs nothing | p50 rose by 0.6 and 0.9 ms, and p99 fell. With 0.5 they rose by 2.8 and 12 ms. |
 
 ## What stands in the way
 
-- **The slowest machine.** With 16 nodes at 20,000/s, the twelve whose hosts took under 5% had p99s of 21 to 33 ms, and the rest up to 43. At 55,000/s it was 24 to 58, beside 31 to 212.
+- **The slowest machine.** With 16 nodes at 20,000/s, the twelve whose hosts took under 5% had p99s of 21 to 33 ms, and the rest up to 43. At 55,000/s it was 24 to 58, and up to 212.
 - **A leader's successor.** With 8 nodes at 75,000/s, nodes that led 10,000 to 12,000 a second had means of 17 to 25 ms, beside 27 to 46 with 0.5. But three gave their shards away, and two successors had means of 32 and 43 ms.
-  The three went on forwarding their clients' calls, with means of 52 to 83 ms.
+  The three still took calls, with means of 52 to 83 ms.
 - **Packets.** At 20,000/s on 8 nodes, a node's process takes 26% of its machine in place of 16, and an anchor's machine is half busy in place of 29%. A round of 2 ms is what the anchors can afford.
   Raft's messages go one way on each connection, so TCP's acknowledgements travel alone. We did not try to pair them.
 - **Not traced:** what garbage collections, checkpoints and sweeps add. An entry's p99 was about twice its p50 in every trial, so the rest is not in the stages that we timed.

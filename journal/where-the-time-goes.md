@@ -50,3 +50,32 @@ The anchors were at most a quarter busy on average, and the load's machines at m
 - **The last are last because of their machine.** From 35,000/s on, three nodes had syncs of 4.7 to 7.3 ms where the others had 1.4 to 3.0. They lost 3 to 22% of their time to their hosts, and kept their shards. The other five had p99s of 30 to 58 ms.
 - **An idle caller spends 6.5 ms outside the node,** where one round trip is 2.2. At 200/s each client has been quiet for many rotations, so it probably asks for the key generation first. We did not trace it.
 - At saturation a commit took 106 µs in the node's process, and 127 in the tunnel and elsewhere on its machine. So these machines' peak says more about their network than about Ledgerlock.
+
+## After the new rounds
+
+This is the build of [the one rule for rounds](one-rule-for-rounds.md#beside-release-05-on-separate-machines), with datagrams, on other machines of the same sizes. Their MTU was 60,000, the fleet ran on 14 of them, and a step lasted 5 to 12 s.
+A round trip took about 3 ms there, so **the limit is about 8.3 ms.** Release 0.5 ran just before, on calmer hosts.
+
+| Commits/s | 200 | 20,000 | 20,000, with 0.5 | 75,000 | 130,000, saturated |
+|---|--:|--:|--:|--:|--:|
+| **A caller's time** | 14 / 23 / 42 | 16 / 30 / 60 | 22 / 30 / 42 | 33 / 76 / 204 | |
+| Its p50, in limits | 1.6 | 1.9 | 2.6 | 4.0 | |
+| Of that, inside the node | 12 / 24 / 44 | 12 / 24 / 41 | 15 / 23 / 31 | 25 / 69 / 227 | 86 / 223 / 439 |
+| Of that, until a replica's write is synced and anchored | 5.4 / 13 / 25 | 6.1 / 13 / 29 | 8.7 / 14 / 21 | 8.6 / 17 / 31 | 18 / 35 / 64 |
+| Of that, the node's sync | 1.3 / 3.1 / 9.7 | 1.1 / 3.0 / 9.3 | 2.4 / 4.3 / 6.9 | 1.8 / 5.8 / 13 | 4.8 / 14 / 29 |
+| And an anchor's sync | 0.6 / 1.0 / 1.9 | 0.5 / 0.8 / 1.6 | 0.5 / 0.8 / 1.5 | 0.4 / 0.7 / 1.7 | 0.5 / 0.8 / 1.9 |
+| **The nodes' cores:** computing, in the node's own code | 5% | 15% | 9% | 20% | 25% |
+| In the node's system calls | 4% | 11% | 7% | 11% | 12% |
+| Sending, in the tunnel | 5% | 12% | 10% | 13% | 14% |
+| Busy outside both processes | 5% | 20% | 21% | 21% | 23% |
+| Idle, with a write to the disk under way | 2% | 5% | 6% | 5% | 3% |
+| Idle, waiting for calls, a round, a peer or an anchor | 73% | 29% | 45% | 24% | 15% |
+| Taken by the host | 6% | 8% | 2% | 5% | 8% |
+| A node's syncs a second | 82 | 494 | 228 | 331 | 125 |
+| **The eight nodes' p99:** the median node | 33 | 33 | 32 | 177 | 430 |
+| The second slowest | 46 | 65 | 32 | 237 | 481 |
+| The slowest | 72 | 73 | 33 | 470 | 494 |
+| The time that the host took from those two | 0%, 36% | 7%, 38% | 2%, 1% | 18%, 9% | 28%, 6% |
+
+- **At 20,000/s the median is within twice the limit.** A write takes 6.1 ms, of which the two syncs and the anchors' round trip are 4.6.
+- **The last are still last because of their machine.** At 75,000/s they were also those of the shards that had left it, and of the nodes that then led two.
