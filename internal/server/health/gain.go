@@ -8,10 +8,8 @@ import "time"
 const (
 	// leaderCost is how many times as much a call costs its leader as a follower.
 	leaderCost = 3
-	// Batches grow with the work, so the processors' time grows only by this share as much.
-	batchedShare = 0.5
-	// leastIdle keeps a little work from counting as a lot on a machine that is full.
-	leastIdle = 0.02
+	// leastRoom keeps a little work from counting as a lot on a node that is full.
+	leastRoom = 0.02
 	// maxStrain is the most by which more work is expected to multiply a delay. A node that is slower still gives way to any peer.
 	maxStrain = 4
 	// A node passes a group on if it leads unevenBy times what the successor then would. It gets one back if it then leads
@@ -32,18 +30,31 @@ func Slower(delay, other, election time.Duration) bool {
 	return other < election && delay > max(other+time.Duration(share*float64(other))+budget(election)/10, budget(election)*2/5)
 }
 
-// farSlower is the test for what costs more than a handover: moving clients, or naming an anchor to an operator.
+// farSlower is the test for what costs more than a handover: moving clients, naming an anchor to an operator, or blaming a busy node.
 // It takes twice the delay and 15 ms more.
 func farSlower(delay, other, election time.Duration) bool {
 	return other < election && delay > 2*other+election/20
 }
 
-// forecast is the peak delay of a node once it leads more calls a second. As in any queue, the delay grows as the idle time shrinks.
+// fullness is how near a node is to its limit, from 0 to 1. A node uses idle processors for smaller batches, so busy ones alone
+// don't show that. Nor do slow commits alone, which may wait for a disk or a distance that more work would share.
+func fullness(busy float64, served, election time.Duration) float64 {
+	return min(busy, float64(served)/float64(budget(election)), 1)
+}
+
+// forecast is the peak delay of a node once it leads more calls a second. As in any queue, the delay grows as the room shrinks.
 // So more work costs an idle node nothing, and one that is near its limit a lot. A node's fixed work counts as much as the busy rate.
 func forecast(c Condition, more, busyRate float64) time.Duration {
 	growth := (leaderCost - 1) * more / (busyRate + c.Applied + (leaderCost-1)*c.Led)
-	idle := max(1-c.Busy, leastIdle)
-	return time.Duration(float64(c.Peak) / max(1-batchedShare*growth*c.Busy/idle, 1.0/maxStrain))
+	return time.Duration(float64(c.Peak) / max(1-growth*c.Fullness/max(1-c.Fullness, leastRoom), 1.0/maxStrain))
+}
+
+// Better reports whether a node is clearly a better successor than another, by its delay or else by its load.
+func Better(c, other Condition, election time.Duration) bool {
+	if (c.Peak - other.Peak).Abs() > min(c.Peak, other.Peak)/4+budget(election)/10 {
+		return c.Peak < other.Peak
+	}
+	return other.Led > unevenBy*c.Led+busyRatePerCore
 }
 
 // Sound reports whether a node may take a group from a leader that is not slow. One that has just started has not been judged yet,
@@ -59,8 +70,9 @@ func StandsIn(c, leader Condition, election time.Duration) bool {
 
 // evensOut reports whether a busy node should pass a group with some rate on to a peer.
 // Each such move lowers the sum of the squares of the nodes' loads, so they come to an end.
+// A peer that has only just proved healthy is about to get its own groups back, and takes no others.
 func evensOut(own, peer Condition, rate, busyRate float64, election time.Duration) bool {
-	return own.Led > busyRate && own.Led > unevenBy*(peer.Led+rate) && Sound(peer, own, election)
+	return own.Led > busyRate && own.Led > unevenBy*(peer.Led+rate) && !peer.Recovering && Sound(peer, own, election)
 }
 
 // hasRoom reports whether a node can take back a group with some rate from its leader, and will then not pass it on again.

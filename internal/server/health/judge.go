@@ -19,7 +19,7 @@ const (
 
 	// A slow node must be quick again for a probation, which is in election time-outs. It doubles with each relapse
 	// that comes within relapseWithin of the last one's end. Slowness that wanders is no relapse.
-	probation, maxProbation, relapseWithin = 32, 2000, 32
+	probation, maxProbation, relapseWithin = 32, 2000, 64
 	// A node that is short of processor time looks better as soon as it has given its work away, so it waits this much longer.
 	starvedProbation = 4
 	// A probation is this much shorter for a node that had no work to give away, or whose peers need it since many have given way.
@@ -43,6 +43,8 @@ type Sample struct {
 	Cores, MaxCores float64
 	// Busy is the share of their time that is taken, by anything.
 	Busy float64
+	// Served is the mean time that its clients' commits have lately spent in it.
+	Served time.Duration
 	// Usages has each of the node's replicas of shards. The control group does not move by load.
 	Usages []Usage
 	// BusyRate is how many calls a second the node may lead, whatever its peers lead. Zero means as many as suit its cores.
@@ -127,12 +129,12 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 	j.own = &pb.HealthReport{
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
 		LatenessUs: j.lateness.figure.Microseconds(), Cores: s.Cores, WaitingUs: s.Waiting.Microseconds(), LastWriteUs: s.LastWrite.Microseconds(),
-		PeakUs: (j.write.peak + peakTrip).Microseconds(), AppliedRate: uint32(applied), LedRate: uint32(led), Busy: float32(s.Busy),
+		PeakUs: (j.write.peak + peakTrip).Microseconds(), AppliedRate: uint32(applied), LedRate: uint32(led), Busy: float32(fullness(s.Busy, s.Served, j.election)),
 	}
 	heard, needed := j.measures(heard)
 	j.reviewLoad(now, heard)
 	j.decide(now, j.compare(j.write.trusted+trustedTrip, s, leads, heard), leads > 0, needed)
-	j.own.Slow, j.own.Recovering = j.slowness != nil, j.slowness.GetRecovering()
+	j.own.Slow, j.own.Recovering = j.slowness != nil, j.slowness.GetRecovering() || j.slowness == nil && j.spell.justEnded(now, j.election)
 }
 
 // measures returns the peers to compare the node with. It also reports whether the node is needed,
@@ -199,10 +201,16 @@ func (j *Judge) compare(delay time.Duration, s Sample, leads int, peers []Peer) 
 		return forecast(conditionOf(j.peers[p.ID].report), share, j.busyRate)
 	}
 	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(after(a), after(b)) })
-	if !Slower(delay, after(peers[len(peers)/2]), j.election) {
+	middle := j.peers[peers[len(peers)/2].ID].report
+	judged, slower := delay, Slower
+	if led := float64(j.own.LedRate); led > max(j.busyRate, unevenBy*float64(middle.LedRate)) {
+		slower = farSlower // Its load may be the cause, and would slow the peer as much. Evening that out comes first.
+	} else if j.slowness != nil && leads == 0 {
+		judged += delay / 4 // It looks better without its work, and on the border it would come and go.
+	}
+	if !slower(judged, after(peers[len(peers)/2]), j.election) {
 		return nil
 	}
-	middle := j.peers[peers[len(peers)/2].ID].report
 	cause := causeOf(j.own, middle, slices.ContainsFunc(peers[:len(peers)/2+1], func(p Peer) bool { return p.SameAnchors }))
 	if cause == pb.Slowness_PROCESSOR && s.Cores > s.MaxCores*3/4 && s.Cores > middle.Cores*3/4 {
 		return nil // It has all of its processors and is only busy, so its work would make a peer just as late.
@@ -235,7 +243,7 @@ func (j *Judge) decide(now time.Duration, found *pb.Slowness, leads, needed bool
 	case j.slowerFor >= confirmations:
 		if was == nil {
 			last := j.spell
-			if j.spell = (spell{}); last.endedAt != 0 && now-last.endedAt < relapseWithin*j.election {
+			if j.spell = (spell{}); last.justEnded(now, j.election) {
 				j.spell.relapses = last.relapses + 1
 			}
 		}
@@ -252,6 +260,10 @@ func (j *Judge) decide(now time.Duration, found *pb.Slowness, leads, needed bool
 	// A client's move costs a handshake, so it must gain more than a leader's.
 	cause, far := found.GetCause(), farSlower(micros(found.GetDelayUs()), micros(found.GetPeerDelayUs()), j.election)
 	j.shunned.Store(j.slowerFor >= confirmations && far && (cause == pb.Slowness_NETWORK || cause == pb.Slowness_PROCESSOR))
+}
+
+func (s spell) justEnded(now, election time.Duration) bool {
+	return s.endedAt != 0 && now-s.endedAt < relapseWithin*election
 }
 
 // probation is in election time-outs.

@@ -119,7 +119,7 @@ func TestSlowNodeGivesWayToBusyPeers(t *testing.T) {
 func TestAMildlySlowNodeGivesWayToPeersWithTimeToSpare(t *testing.T) {
 	r := newRig()
 	r.rate = 4000
-	calm := Sample{Write: 20 * ms, Busy: 0.4}
+	calm := Sample{Write: 20 * ms, Busy: 0.7, Served: 13 * ms}
 	r.samples = [3]Sample{calm, calm, calm}
 	r.run(5 * time.Second)
 	r.samples[0].Write = 35 * ms
@@ -152,9 +152,9 @@ func TestNobodyIsSlow(t *testing.T) {
 		},
 		"all are near their limit, and one is on a noisy host": func(r *rig) {
 			r.rate = 20000
-			r.samples = [3]Sample{{Write: 20 * ms, Busy: 0.9}, {Write: 20 * ms, Busy: 0.9}, {Write: 22 * ms, Busy: 0.9}}
+			r.samples = [3]Sample{{Write: 20 * ms, Busy: 0.9, Served: 40 * ms}, {Write: 20 * ms, Busy: 0.9, Served: 40 * ms}, {Write: 22 * ms, Busy: 0.9, Served: 40 * ms}}
 			r.run(5 * time.Second)
-			r.samples[0] = Sample{Write: 88 * ms, Sync: 50 * ms, Busy: 0.9}
+			r.samples[0] = Sample{Write: 88 * ms, Sync: 50 * ms, Busy: 0.9, Served: 40 * ms}
 		},
 		"one has a hiccup now and then": func(r *rig) {
 			for range 20 {

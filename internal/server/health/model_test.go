@@ -122,6 +122,9 @@ func (m *model) observe(n *modelNode) {
 	}
 	cores := 4 * n.speed * min(m.busy(n), 1)
 	s := Sample{Write: write, LastWrite: write, Sync: ms, Lateness: write / 4, Cores: cores, MaxCores: 4, Busy: 1 - n.speed + cores/4}
+	if m.led(n) > 0 {
+		s.Served = m.delay(n)
+	}
 	for id, g := range m.groups {
 		if slices.Contains(g.members, n) {
 			s.Usages = append(s.Usages, Usage{Group: uint32(id), Leads: g.leader == n, Calls: g.calls})
@@ -140,7 +143,9 @@ func (m *model) move(id uint32, g *modelGroup, to *modelNode) {
 func (m *model) giveWay(id uint32, g *modelGroup) bool {
 	own := g.leader.Own()
 	i := slices.IndexFunc(g.members, func(n *modelNode) bool { return !n.Own().Slow })
-	if i < 0 {
+	if i == 1 && !g.members[2].Own().Slow && Better(g.members[2].Own(), g.members[1].Own(), election) {
+		i = 2
+	} else if i < 0 {
 		i = slices.IndexFunc(g.members, func(n *modelNode) bool { return StandsIn(n.Own(), own, election) })
 	}
 	if own.Slow && i >= 0 {

@@ -12,14 +12,14 @@ const reportLife = 3
 // Condition is what is known of a node's speed. The zero value stands for a node that has not reported.
 type Condition struct {
 	// Slow is set from when the node finds itself much slower than its peers, until it has proved healthy.
-	// It is Recovering once it is quick again.
+	// It is Recovering from when it is quick again, until a relapse would no longer count as one.
 	Slow, Recovering bool
 	// Delay is what it would add to its slower commits, if it led, and Peak what it would add to the slowest.
 	Delay, Peak time.Duration
 	// Applied is how many calls a second its groups take, and Led how many those do that it leads.
 	Applied, Led float64
-	// Busy is as in Sample.
-	Busy float64
+	// Fullness is how near it is to its limit, from 0 to 1.
+	Fullness float64
 	// Waiting is how long its oldest write has waited, and LastWrite how long the latest finished one took.
 	Waiting, LastWrite time.Duration
 }
@@ -27,7 +27,7 @@ type Condition struct {
 func conditionOf(r *pb.HealthReport) Condition {
 	return Condition{
 		Slow: r.GetSlow(), Recovering: r.GetRecovering(), Delay: delayOf(r), Peak: max(delayOf(r), micros(r.GetPeakUs())),
-		Applied: float64(r.GetAppliedRate()), Led: float64(r.GetLedRate()), Busy: float64(r.GetBusy()),
+		Applied: float64(r.GetAppliedRate()), Led: float64(r.GetLedRate()), Fullness: float64(r.GetBusy()),
 		Waiting: micros(r.GetWaitingUs()), LastWrite: micros(r.GetLastWriteUs()),
 	}
 }

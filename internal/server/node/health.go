@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/meter"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -20,6 +21,7 @@ func (n *node) watchHealth() {
 	var peers []health.Peer
 	var groups [][]uint32
 	var usages []health.Usage
+	var served meanTime
 	var processor processorUse
 	cores := cmp.Or(n.config.Cores, float64(runtime.GOMAXPROCS(0)))
 	for {
@@ -38,6 +40,7 @@ func (n *node) watchHealth() {
 			sample.Cores, sample.MaxCores = processor.cores, max(min(float64(runtime.NumCPU()), cores), 1)
 			sample.Busy = max(processor.busyShare, sample.Cores/sample.MaxCores)
 		}
+		sample.Served = served.measure(now, &n.metrics.commit)
 		usages = n.shards.Usages(usages)
 		sample.Usages, sample.BusyRate = usages, float64(n.config.Pace.BusyRate)/6
 		if m := n.Map(); m != known {
@@ -115,4 +118,18 @@ func (u *processorUse) measure(now time.Duration, machine func() (busy, all floa
 	if u.all > last.all {
 		u.busyShare = (u.busy - last.busy) / (u.all - last.all)
 	}
+}
+
+// meanTime measures the mean of what a histogram has been given, over half a second or more.
+type meanTime struct {
+	at, sum, mean time.Duration
+	count         uint64
+}
+
+func (m *meanTime) measure(now time.Duration, h *meter.Histogram) time.Duration {
+	if now-m.at >= time.Second/2 {
+		sum, count := h.Total()
+		*m = meanTime{at: now, sum: sum, count: count, mean: (sum - m.sum) / time.Duration(max(count-m.count, 1))}
+	}
+	return m.mean
 }

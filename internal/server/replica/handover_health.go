@@ -52,10 +52,21 @@ func (h *handover) quickerSuccessor(tickLate time.Duration) uint64 {
 		return 0
 	case slices.Contains(fit, h.preferred()):
 		return h.preferred()
-	case slices.Contains(fit, h.deputy()) && h.keptUp >= 0: // Any other would hand the group on once this node fell silent.
-		return h.deputy()
 	}
-	return fit[host.Random()%uint64(len(fit))] // This spreads a node's groups, and a second try may find a better one.
+	successor := fit[host.Random()%uint64(len(fit))] // This spreads a node's groups, and a second try may find a better one.
+	if h.keptUp < 0 {
+		return successor
+	}
+	if slices.Contains(fit, h.deputy()) { // Any other would hand the group on once this node fell silent.
+		successor = h.deputy()
+	}
+	for _, id := range fit {
+		best, _ := h.fitness.conditionOf(successor)
+		if c, known := h.fitness.conditionOf(id); known && health.Better(c, best, h.ElectionTimeout) {
+			successor = id
+		}
+	}
+	return successor
 }
 
 // lessBusySuccessor returns the follower that should lead the group to even out the load, or 0. The leaders' zone keeps its groups.

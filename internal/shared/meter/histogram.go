@@ -33,6 +33,14 @@ func (h *Histogram) Observe(d time.Duration) {
 	h.sum.Add(d.Microseconds())
 }
 
+// Total returns the sum and the number of the durations so far.
+func (h *Histogram) Total() (sum time.Duration, count uint64) {
+	for i := range h.counts {
+		count += h.counts[i].Load()
+	}
+	return time.Duration(h.sum.Load()) * us, count // The sum may wrap, which the difference of two survives.
+}
+
 // Message returns the counts so far.
 func (h *Histogram) Message() *pb.Histogram {
 	m := &pb.Histogram{SumUs: h.sum.Load()}
