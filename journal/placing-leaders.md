@@ -1,7 +1,7 @@
 # Who should lead
 
 **A node gives way once a peer, with the work added, would serve its callers better. A node that only leads more calls than a peer passes on enough groups to even that out.**
-The rules are four functions with no I/O, in `health/gain.go`. They replace the margin of [the first design](slow-machines.md), whose measurements, handover and probation stay.
+The rules are a few functions with no I/O, in `health/gain.go`. They replace the margin of [the first design](slow-machines.md), whose measurements, handover and probation stay.
 
 ## The problem
 
@@ -13,7 +13,7 @@ But calm peers and nearly full ones both take about 20 ms, so no margin on the d
 
 | Rule | What it says | It replaces |
 |---|---|---|
-| `forecast` | A peer's delay grows as its idle time shrinks, once it has its share of this node's calls. It is at most four times the present one. | The margin that grew with the square of the delay, the exception for long round trips, and the one for peers that have given way |
+| `forecast` | A peer's delay grows as its room shrinks, once it has its share of this node's calls. It is at most four times the present one. A node is as full as the lesser of two shares: of its processors' time, and of the 50 ms that its mean commit takes. | The margin that grew with the square of the delay, the exception for long round trips, and the one for peers that have given way |
 | `Slower` | The gain must be 5 ms and a quarter, and more where the peer misses the 50 ms too. A delay under 20 ms is never slow. | Twice the delay and 15 ms more. That still decides when clients are sent away, since a handshake costs more than a handover. |
 | `evensOut` | A node with over 1,000 calls a second for each core passes a group on, if it leads 1.25 times what the successor then would. | Nothing |
 | `hasRoom` | The preferred leader gets a group back only if it then leads at most 1.1 times what the present one does. | It always did. |
@@ -37,7 +37,7 @@ The map is not changed, so no move waits for the control group, and a node of re
 
 ## Stability
 
-`health/model_test.go` runs real judges on random clusters of 3 to 12 nodes, whose delays follow from their load, with noise and hiccups. With 64 seeds:
+`health/model_test.go` runs real judges on random clusters of 3 to 12 nodes, whose delays follow from their load, with noise and hiccups. With 96 seeds:
 
 - An even cluster moves nothing, from 10 to 95% busy.
 - A node with half its processors leads nothing within a second, if its peers are 35 to 60% busy. At 30% its delay is near the 20 ms, and one seed took longer.
@@ -47,9 +47,21 @@ The map is not changed, so no move waits for the control group, and a node of re
 
 The model found two faults of the old probation. It was 38 s for a starved node, so wandering slowness left every node on probation. It is now an eighth as long once over a third of a node's peers have given way,
 and for a node that had no work to give away, such as one that is catching up. A slow leader also hands over to a node on probation if no healthy one is in the group.
-And every spell within ten minutes doubled it. Now only one within 10 s of the last does.
+And every spell within ten minutes doubled it. Now only one within 19 s of the last does.
 
 A judge remembers 3 s. With three nodes and slowness that moved every 2 s, the victims kept half of their calls.
+
+## On separate machines
+
+The first version ran on 8 nodes of 4 cores, with a shard each, and a fleet of 60,000. A node that lost 36% of its time to its host gave way for good. Three things were wrong.
+
+| What showed | Cause | Change |
+|---|---|---|
+| At 30,000/s, a node beside four busy loops kept its shard for 7 s, with a p99 of 96 ms. At 75,000/s three nodes gave way, and p99 was 204 ms. | Fullness was the processors' busy share alone. With [the new rounds](one-rule-for-rounds.md) that was 59% at the first rate, and 65% at the second. | It is now also bounded by the commits' mean time, whose median was 12 and 25 ms. |
+| A node on the border gave way, and took two shards back, four times in 45 s. | Two busy peers each saw an idle node as its probation ended. | For 19 s it takes only its own groups. A node without work must be a quarter better to prove healthy. |
+| The worst node's shard went to the second worst. | That was its deputy. | A clearly quicker or idler follower goes first. |
+
+With those changes the model found a cycle on three nodes. Those that carried a third's work looked slow beside it, since it had none. So a node that leads more than its peers must be twice as slow, and the rule for load acts first.
 
 ## What went wrong
 

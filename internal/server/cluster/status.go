@@ -22,7 +22,11 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	within = cmp.Or(within, defaultWithin)
 	var writes time.Duration
 	if own := c.Health.Own(); !own.Slow {
-		writes = min(writesPerEntry*min(own.Delay, 2*own.LastWrite), within)
+		write := min(own.Delay, 2*own.LastWrite)
+		if write > c.Election { // The delay then covers only a write or two, which may have been quick by chance.
+			write = 2 * max(own.Delay, own.LastWrite, own.Waiting)
+		}
+		writes = min(writesPerEntry*write, within)
 	}
 	anchorsEnd := c.Runtime.Elapsed() + min(within, timeout+writes)
 	nodes, groups := make([]*pb.Reply, len(roster.members)), make([]*pb.Reply, len(roster.Shards))
