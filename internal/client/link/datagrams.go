@@ -34,6 +34,7 @@ type datagrams struct {
 
 	pending    []*Call // These are owed a reply. The oldest is first. Invariant: there are none while the path is unproven.
 	gate       gate
+	calledBack uint64        // The node's last word that its queue has ended came under this tag, which is that of its last reply.
 	patienceMs uint32        // The last call with a deadline had this much time. Pings say so too, since a node names its queue only to the impatient.
 	ended      endedCall     // This call has ended without its reply, which may yet be a refusal.
 	signers    []uint64      // The client has the certificates of these. The latest is first.

@@ -221,7 +221,11 @@ func (p *Pool) takeDatagram(f *flow, tag uint64, reply *pb.Reply) {
 	case reply.QueueEnded && f == g.own: // This may have the tag of any earlier call. A replay would only let a write through.
 		g.path.described(now, 0, 0)
 		g.gate.open()
+		g.calledBack = tag
 	case g.expects(f, tag) && !reply.QueueEnded:
+		if tag == g.calledBack { // The call back has overtaken this reply, whose queue has therefore ended.
+			reply.QueueMs, reply.BusyForMs = 0, 0
+		}
 		p.reviewHolder(f, reply, now)
 		p.deliverDatagram(f, tag, reply, now)
 	}
