@@ -38,7 +38,7 @@ type Sender struct {
 	HeldUp atomic.Pointer[HoldUp]
 
 	guard  *Guard
-	passed pass // This names the last view that had not revoked it.
+	passed Pass // This names the last view that had not revoked it.
 	// session lets it call without a new handshake. It is closed when the certificate has to be judged again.
 	session interface{ Close() }
 	ticket  ticket // This stands in for the session of a sender of datagrams.

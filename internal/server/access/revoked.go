@@ -51,10 +51,10 @@ func (s *Sender) checkCertificate() (checked uint64, refused *pb.Reply) {
 	return v.Checked(), nil
 }
 
-// pass names a view, without keeping its table in memory for as long as a sender is idle. The zero value names none.
-type pass struct{ checked, number uint64 }
+// Pass names a view, without keeping its table in memory for as long as a sender is idle. The zero value names none.
+type Pass struct{ checked, number uint64 }
 
-func passOf(v *accesslog.View) pass { return pass{v.Checked(), v.State.GetNumber()} }
+func passOf(v *accesslog.View) Pass { return Pass{v.Checked(), v.State.GetNumber()} }
 
 // Denial is the answer for a client that has been revoked.
 func (s *Sender) Denial() *pb.Reply {

@@ -22,6 +22,12 @@ func (g *Guard) NewTicketSender(who pki.Identity, key uint32, ends time.Time) Se
 	return Sender{Who: who, guard: g, ticket: ticket{key, ends}}
 }
 
+// Passed returns the revocations that the sender has last passed.
+func (s *Sender) Passed() Pass { return s.passed }
+
+// Recall takes what Passed has returned for the same ticket, which spares the sender a search while the revocations stay the same.
+func (s *Sender) Recall(passed Pass) { s.passed = passed }
+
 // ByDatagram reports whether the sender has a ticket, and no connection.
 func (s *Sender) ByDatagram() bool { return s.ticket.key != 0 }
 

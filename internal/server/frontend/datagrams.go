@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"crypto/aes"
 	"math"
 	"sync/atomic"
@@ -22,7 +23,7 @@ import (
 
 // Datagrams is what the loops need in order to serve those. The zero value serves none.
 type Datagrams struct {
-	// Ports has one for each loop, or none. The loops close them.
+	// Ports has one for each loop, or none. The loops read them after ServeDatagrams, and close them.
 	Ports []transport.Port
 	// Key returns the ticket key with an ID. Without one it reports whether the cluster is known to have no such key.
 	Key func(id uint32) (key *datagram.TicketKey, unknown bool)
@@ -58,8 +59,9 @@ var dropNames = [dropReasons]string{"not_authentic", "unknown_key", "wrong_date"
 
 // port is a loop's part in datagrams. All but its counts belong to the loop.
 type port struct {
-	socket transport.Port // This is nil if the loop serves none.
-	dates  dates          // These are the dates that this turn accepts.
+	// At most one of these is set. The loop reads only the first.
+	socket, unread transport.Port
+	dates          dates // These are the dates that this turn accepts.
 	visits
 	waiting
 
@@ -72,12 +74,33 @@ type port struct {
 	block           [aes.BlockSize]byte
 }
 
+// ServeDatagrams has the loops begin to read their ports. What has come until then has waited there, so a call that reaches a node
+// just before its keys do is not lost. Any goroutine may call it, and more than once.
+func (s *Server) ServeDatagrams() {
+	if !s.servesDatagrams.Swap(true) {
+		for _, l := range s.loops {
+			l.wake.Notify()
+		}
+	}
+}
+
+// openPort acts on that. A port that can't be polled is closed, and its flows then reach the others.
+func (l *loop) openPort() {
+	if p := &l.port; p.unread != nil && l.servesDatagrams.Load() {
+		p.socket, p.unread = p.unread, nil
+		if l.poller.AddPort(p.socket, portToken) != nil {
+			l.closePort()
+		}
+	}
+}
+
 // closePort leaves the calls that have been taken in to end unheard.
 func (l *loop) closePort() {
-	if l.port.socket != nil {
-		l.port.socket.Close()
-		l.port.socket = nil
+	p := &l.port
+	if open := cmp.Or(p.socket, p.unread); open != nil {
+		open.Close()
 	}
+	p.socket, p.unread = nil, nil
 }
 
 // DescribeDatagrams adds the loops' counts to some figures.

@@ -70,8 +70,9 @@ type Server struct {
 	loops  []*loop
 	next   atomic.Uint64
 
-	startedAt time.Duration
-	replays   *replays
+	startedAt       time.Duration
+	replays         *replays
+	servesDatagrams atomic.Bool
 }
 
 // Start runs the loops as goroutines of the group until ctx ends. They then close their connections.
@@ -83,15 +84,14 @@ func Start(ctx context.Context, goroutines *host.Group, c Config) (*Server, erro
 	s := &Server{Config: c, budget: budget{Limits: c.Limits}, startedAt: c.Runtime.Elapsed(), replays: newReplays()}
 	for i := range c.Loops {
 		l, err := newLoop(s)
-		if err == nil && i < len(c.Datagrams.Ports) {
-			l.port.socket = c.Datagrams.Ports[i]
-			err = l.poller.AddPort(l.port.socket, portToken)
-		}
 		if err != nil {
 			for _, p := range c.Datagrams.Ports[min(i, len(c.Datagrams.Ports)):] {
 				p.Close()
 			}
 			return nil, err
+		}
+		if i < len(c.Datagrams.Ports) {
+			l.port.unread = c.Datagrams.Ports[i]
 		}
 		s.loops = append(s.loops, l)
 		goroutines.Go(func() { l.run(ctx) })

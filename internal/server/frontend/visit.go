@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -33,6 +34,7 @@ type visits struct {
 	byTicket map[datagram.TicketID]*visit
 	// assembling counts the calls that lack parts.
 	assembling      int
+	passes          passes
 	spareVisits     []*visit
 	spareAssemblies []*datagram.Assembly
 }
@@ -44,6 +46,31 @@ const (
 	// which is enough for a link of 4 kbit/s.
 	maxAssembling, assemblyTime = 1 << 14, 3 * time.Second
 )
+
+// passes remembers which revocations some tickets have passed, as a connection does, since a search of the register misses
+// the processor's cache several times. A ticket may take another's place.
+type passes []ticketPass
+
+type ticketPass struct {
+	id   datagram.TicketID
+	pass access.Pass
+}
+
+func (p *passes) place(id datagram.TicketID) *ticketPass {
+	if *p == nil {
+		*p = make(passes, 1<<15)
+	}
+	return &(*p)[binary.LittleEndian.Uint16(id[len(id)-2:])%uint16(len(*p))]
+}
+
+func (p *passes) of(id datagram.TicketID) access.Pass {
+	if kept := p.place(id); kept.id == id {
+		return kept.pass
+	}
+	return access.Pass{}
+}
+
+func (p *passes) keep(id datagram.TicketID, pass access.Pass) { *p.place(id) = ticketPass{id, pass} }
 
 var errOnlyOverTLS = errors.New("this call needs a connection")
 
@@ -79,6 +106,7 @@ func (l *loop) visitOf(ticket *datagram.OpenedTicket) *visit {
 	}
 	v.id, v.keys = ticket.ID, ticket.Keys
 	v.sender = l.Datagrams.Guard.NewTicketSender(v.holder.Who, ticket.ID.Key(), v.holder.Ends)
+	v.sender.Recall(p.passes.of(v.id))
 	v.caller = caller{loop: l, payer: payer{budget: &l.budget, account: l.budget.open(v.holder.Who), replyGuess: firstReplyGuess}}
 	if p.byTicket == nil {
 		p.byTicket = map[datagram.TicketID]*visit{}
@@ -93,6 +121,7 @@ func (l *loop) settleVisit(v *visit) {
 	v.settle()
 	if v.left {
 		delete(l.port.byTicket, v.id)
+		l.port.passes.keep(v.id, v.sender.Passed())
 		v.keys = datagram.Keys{}
 		keepSpare(&l.port.spareVisits, v)
 	}

@@ -194,7 +194,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.clients.CloseEnded)
 	n.Goroutines.Go(n.clients.TestQuietConnections)
 	n.Goroutines.Go(n.issuer.Run)
-	n.Goroutines.Go(n.tickets.Run)
+	n.Goroutines.Go(func() { n.tickets.Run(n.frontend.ServeDatagrams) })
 	n.Goroutines.Go(n.noteRootKeysOfLeavers)
 	n.Goroutines.Go(func() { n.clients.AnnounceRenewals(n.issuer.Edition, n.issuer.Outdated) })
 	if !c.RecordsNoNames {

@@ -193,8 +193,8 @@ func (s *Service) sealingKey(now time.Time) (best *key, fresh bool) {
 	return best, fresh
 }
 
-// Run keeps the keys current, until the node stops.
-func (s *Service) Run() {
+// Run keeps the keys current, until the node stops. It calls ready whenever it has all that the map lists.
+func (s *Service) Run(ready func()) {
 	for s.Off == "" && s.Ctx.Err() == nil {
 		calls := s.waiting.Take()
 		wantsKey := s.wantsKey.Swap(false) || len(calls) > 0
@@ -213,6 +213,7 @@ func (s *Service) Run() {
 		if err != nil || !s.ring.Load().matches(s.Map()) {
 			s.Sleep(s.Election / 4)
 		} else {
+			ready()
 			s.waiting.Signal.Wait(s.Ctx, host.Forever)
 		}
 	}

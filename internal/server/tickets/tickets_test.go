@@ -46,7 +46,7 @@ func run(t *testing.T, level uint32, body func(*rig)) {
 			},
 		})
 		r.apply(control.Rotation(nil, roots, false))
-		env.Goroutines.Go(r.Run)
+		env.Goroutines.Go(func() { r.Run(func() {}) })
 		body(r)
 	})
 	if !ended || world.Err() != nil {

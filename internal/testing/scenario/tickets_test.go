@@ -145,8 +145,11 @@ func TestATicketIsGoodAtEveryNodeAfterAllHaveLostPower(t *testing.T) {
 	each(slices.Concat(c.nodes[:3], c.nodes[4:]), (*server).losePower)
 	c.RunFor(2 * time.Second)
 	must.Equal(t, h.send(c.a, h.seal(1, readRequest(), 0)).bytes, 0) // A refusal would send a whole fleet for handshakes.
-	control.start()
-	c.RunFor(patience)
+	waited := h.listen(func() {
+		control.start()
+		c.RunFor(patience)
+	})
+	must.Equal(t, len(waited.replies), 1)
 	h.isServedBy(c.nodes...)
 }
 
