@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -15,6 +16,9 @@ import (
 // ReplyingByDatagram is Session.Replying for such a client.
 func (s *Set) ReplyingByDatagram(answered *call.Call) {
 	reply := answered.Reply
+	if from := answered.Caller.Sender(); from != nil {
+		s.noteExpiry(&from.Who, answered.Arrived)
+	}
 	s.timeCommit(answered)
 	s.warnIfSlow(answered)
 	reply.SlowNode = reply.SlowNode || s.draining.Load()
@@ -76,6 +80,30 @@ func (a *appointments) next(now, interval time.Duration) (after time.Duration) {
 		return host.Jitter(latestAppointment)
 	}
 	return after
+}
+
+// expiring is the sender of datagrams whose certificate ends first, of those that may need an admin.
+// It counts as connected for heardFor after a call.
+type expiring struct {
+	name    string
+	expires time.Time
+	heard   time.Duration
+}
+
+const heardFor = time.Hour
+
+// noteExpiry sees the sender of each call. If two loops change the record at once, either may win until the other's next call.
+func (s *Set) noteExpiry(who *pki.Identity, now time.Duration) {
+	first := s.expiring.Load()
+	switch current := first != nil && now-first.heard < heardFor; {
+	case who.Expires.IsZero():
+	case current && who.Name != first.name && !who.Expires.Before(first.expires):
+	case current && who.Expires.Equal(first.expires) && now-first.heard < time.Minute:
+	case !s.renewsInTime(who):
+		s.expiring.Store(&expiring{who.Name, who.Expires, now})
+	case current && who.Name == first.name:
+		s.expiring.Store(nil)
+	}
 }
 
 // NodesStamp changes whenever the list of nodes in a map has news for a client.

@@ -45,6 +45,7 @@ type Set struct {
 	quotas       quotas
 	invitations  invitations
 	appointments appointments
+	expiring     atomic.Pointer[expiring]
 	lateness     lateness
 	untold       untold
 	shortage     shortage
@@ -207,6 +208,9 @@ func (s *Set) Served() int { return int(s.served.Load()) }
 
 // DescribeExpiry names the connected client whose certificate ends first, of those that may need an admin.
 func (s *Set) DescribeExpiry(status *pb.NodeIdentity) {
+	if first := s.expiring.Load(); first != nil && s.Runtime.Elapsed()-first.heard < heardFor {
+		status.ClientExpiresMs, status.Client = first.expires.UnixMilli(), first.name
+	}
 	for _, owner := range s.Conns.Owners() {
 		who := &owner.(*Session).Who
 		if s.renewsInTime(who) {

@@ -82,7 +82,7 @@ func New(c Config) *Service {
 // FollowMap must be given each map that the node learns.
 func (s *Service) FollowMap(latest *pb.ClusterMap) {
 	if !s.ring.Load().matches(latest) {
-		s.waiting.Signal.Notify()
+		s.waiting.Notify()
 	}
 }
 
@@ -149,7 +149,7 @@ func (s *Service) answer(c request) (answered bool) {
 	now := s.Clock.Now()
 	k, fresh := s.sealingKey(now)
 	if !fresh && !s.wantsKey.Swap(true) {
-		s.waiting.Signal.Notify()
+		s.waiting.Notify()
 	}
 	if k == nil {
 		return false
@@ -214,7 +214,7 @@ func (s *Service) Run(ready func()) {
 			s.Sleep(s.Election / 4)
 		} else {
 			ready()
-			s.waiting.Signal.Wait(s.Ctx, host.Forever)
+			s.waiting.Wait(s.Ctx, host.Forever)
 		}
 	}
 }

@@ -46,7 +46,8 @@ func TestEverySizeComesThroughInAnyOrder(t *testing.T) {
 			parts = slices.Insert(parts, 0, slices.Clone(parts[0]))
 		}
 		for i, datagram := range parts {
-			p, whole := open(datagram), false
+			p := open(datagram)
+			var whole bool
 			if message, whole = a.Add(&p); whole != (i == len(parts)-1) || p.Tag != h.Tag {
 				t.Fatalf("part %d of %d: whole is %v, and the tag is %d", i, len(parts), whole, p.Tag)
 			}

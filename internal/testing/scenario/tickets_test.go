@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/datagram"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -140,13 +141,13 @@ func TestATicketIsGoodAtEveryNodeAfterAllHaveLostPower(t *testing.T) {
 	c.fill(1, 1)
 	h := c.newTicketHolder(applianceID)
 	h.isServedBy(c.nodes...)
-	control := c.nodes[3]
-	control.kill()
+	keeper := c.nodes[3] // It alone has the control group.
+	keeper.kill()
 	each(slices.Concat(c.nodes[:3], c.nodes[4:]), (*server).losePower)
 	c.RunFor(2 * time.Second)
 	must.Equal(t, h.send(c.a, h.seal(1, readRequest(), 0)).bytes, 0) // A refusal would send a whole fleet for handshakes.
 	waited := h.listen(func() {
-		control.start()
+		keeper.start()
 		c.RunFor(patience)
 	})
 	must.Equal(t, len(waited.replies), 1)
@@ -201,6 +202,34 @@ func TestATicketEndsWithItsCertificate(t *testing.T) {
 	h.isServedBy(c.b)
 	c.RunFor(5 * time.Second)
 	must.Equal(t, h.ask(c.b, readRequest()).NeedsTicket, true)
+}
+
+func TestStatusNamesTheFirstCertificateToExpireAmongTicketHolders(t *testing.T) {
+	c := newCluster(t)
+	call := func(name string, days time.Duration) string {
+		c.newTicketHolder(pki.Identity{Role: pki.Client, Name: name, Read: []string{object}, Expires: machine.Epoch.Add(days * 24 * time.Hour)}).isServedBy(c.b)
+		return c.b.status().Identity.Client
+	}
+	must.Equal(t, call("later", 20), "later")
+	must.Equal(t, call("sooner", 10), "sooner")
+	must.Equal(t, call("later", 20), "sooner")
+	call("sooner", 400) // It has been renewed.
+	must.Equal(t, call("later", 20), "later")
+}
+
+func TestNoBackupHasATicketKey(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	c.newTicketHolder(applianceID)
+	keys := c.send(c.b.identity, c.a, control.Request(new(pb.ControlCall))).wait().Control.TicketKeys
+	must.Equal(t, len(keys), 1)
+	d := c.newDesk()
+	manifest := must.Get(d.backUp(false).MarshalVT())
+	must.Equal(t, bytes.Contains(manifest, keys[0].Wrapped), false)
+	must.Equal(t, len(d.disk.Names()) > 0, true)
+	for _, name := range d.disk.Names() {
+		must.Equal(t, bytes.Contains(d.disk.Durable(name), keys[0].Wrapped), false)
+	}
 }
 
 func TestANodeTakesADatagramOnlyOnce(t *testing.T) {
