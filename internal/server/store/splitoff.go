@@ -55,7 +55,7 @@ func (s *splitOff) check(object string) error {
 func (s *Store) splitOffDue() bool {
 	lastKept, awaits := s.AwaitsChildren()
 	now := s.summary.lastKept
-	return s.summary.present && now != math.MaxUint64 && now != s.splitOff.dropped && !(awaits && lastKept == now)
+	return s.summary.present && now != math.MaxUint64 && now != s.splitOff.dropped && (!awaits || lastKept != now)
 }
 
 // dropSplitOff takes one step, which writes about room bytes at most. Its progress is in the same batch.
