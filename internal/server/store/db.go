@@ -58,7 +58,7 @@ type Config struct {
 	Files   *pebble.FileCache
 	Tune    func(*pebble.Options) // This may be nil.
 	Logger  *slog.Logger
-	Log     *wal.Pins
+	Log     *wal.Pins            // This may be nil if the store takes no checkpoint.
 	Bulk    int                  // Above this many bytes, a checkpoint gives the records a file of their own.
 	Objects int                  // At most this many objects stay in memory. 0 means the default.
 	Elapsed func() time.Duration // This reads the monotonic clock.

@@ -96,7 +96,9 @@ func (s *pinSet) unpinReleased() {
 // loadPins pins the segments that the store points into. One that is missing or damaged costs only its contents, which can be mended.
 func (s *pinSet) loadPins(p *pebble.DB) error {
 	pins, err := readPins(p)
-	s.log.UnweighAll() // The shard may still pin segments for an earlier store, which this one will never leave.
+	if s.log != nil {
+		s.log.UnweighAll() // The shard may still pin segments for an earlier store, which this one will never leave.
+	}
 	for _, pin := range pins {
 		s.log.Pin(pin.segment)
 	}

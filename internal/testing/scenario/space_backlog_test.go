@@ -79,6 +79,10 @@ func TestACopyTakesNoEntriesThatFillItsDisk(t *testing.T) {
 	})
 	c.RunFor(patience)
 	must.Equal(t, c.c.joins(), true)
+	// The follower is still short, so the leader takes a commit only until it misses b. This client wastes none of that time on b.
+	c.awaitLeader(c.a)
+	k = c.newClientOf([]string{c.a.Name}, applianceID, c.NewDisk("state"))
+	get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) })
 	c.b.kill()
 	put(versions+1, versions+1, 1)
 }
