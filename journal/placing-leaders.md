@@ -53,12 +53,14 @@ A judge remembers 3 s. With three nodes and slowness that moved every 2 s, the v
 
 ## On separate machines
 
-The first version ran on 8 nodes of 4 cores, with a shard each, and a fleet of 60,000. A node that lost 36% of its time to its host gave way for good. Three things were wrong.
+The first version ran on 8 nodes of 4 cores, with a shard each, and a fleet of 60,000. A node that lost 36% of its time to its host gave way for good. Several things were wrong.
 
 | What showed | Cause | Change |
 |---|---|---|
 | At 30,000/s, a node beside four busy loops kept its shard for 7 s, with a p99 of 96 ms. At 75,000/s three nodes gave way, and p99 was 204 ms. | Fullness was the processors' busy share alone. With [the new rounds](one-rule-for-rounds.md) that was 59% at the first rate, and 65% at the second. | It is now also bounded by the commits' mean time, whose median was 12 and 25 ms. |
 | A node on the border gave way, and took two shards back, four times in 45 s. | Two busy peers each saw an idle node as its probation ended. | For 19 s it takes only its own groups. A node without work must be a quarter better to prove healthy. |
+| Every node whose host took its time was said to have a slow disk. So it kept its clients, and had the short probation. | Its syncs were slow too, and its timers seldom late. | Slow syncs beside slow round trips mean the processor. |
+| With two shards each, idle nodes that were slower than the busy ones kept drawing load. | A peer only had to be not slow. | It must be no slower than the busy node. |
 | The worst node's shard went to the second worst. | That was its deputy. | A clearly quicker or idler follower goes first. |
 
 With those changes the model found a cycle on three nodes. Those that carried a third's work looked slow beside it, since it had none. So a node that leads more than its peers must be twice as slow, and the rule for load acts first.

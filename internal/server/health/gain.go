@@ -71,8 +71,10 @@ func StandsIn(c, leader Condition, election time.Duration) bool {
 // evensOut reports whether a busy node should pass a group with some rate on to a peer.
 // Each such move lowers the sum of the squares of the nodes' loads, so they come to an end.
 // A peer that has only just proved healthy is about to get its own groups back, and takes no others.
+// Nor does one that is slower with less work.
 func evensOut(own, peer Condition, rate, busyRate float64, election time.Duration) bool {
-	return own.Led > busyRate && own.Led > unevenBy*(peer.Led+rate) && !peer.Recovering && Sound(peer, own, election)
+	return own.Led > busyRate && own.Led > unevenBy*(peer.Led+rate) &&
+		!peer.Slow && !peer.Recovering && peer.Delay < own.Peak+budget(election)/10
 }
 
 // hasRoom reports whether a node can take back a group with some rate from its leader, and will then not pass it on again.

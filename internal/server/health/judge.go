@@ -222,13 +222,15 @@ func (j *Judge) compare(delay time.Duration, s Sample, leads int, peers []Peer) 
 // A commit waits for a processor many times, and some of those fall within its sync.
 func causeOf(own, peer *pb.HealthReport, anchorsAreQuick bool) pb.Slowness_Cause {
 	excess := (delayOf(own) - delayOf(peer)).Microseconds()
-	sync, lateness := own.SyncUs-peer.SyncUs, own.LatenessUs-peer.LatenessUs
+	sync, lateness, trip := own.SyncUs-peer.SyncUs, own.LatenessUs-peer.LatenessUs, own.RoundTripUs-peer.RoundTripUs
 	switch {
+	case sync > excess/4 && trip > excess/8 && trip > peer.RoundTripUs/2: // It is late in everything, as when its host takes its time.
+		return pb.Slowness_PROCESSOR
 	case sync > excess/4 && sync > 6*lateness:
 		return pb.Slowness_DISK
 	case lateness > excess/16:
 		return pb.Slowness_PROCESSOR
-	case anchorsAreQuick || own.RoundTripUs-peer.RoundTripUs > excess/8:
+	case anchorsAreQuick || trip > excess/8:
 		return pb.Slowness_NETWORK
 	}
 	return pb.Slowness_ANCHORS

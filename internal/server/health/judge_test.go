@@ -87,6 +87,7 @@ func TestSlowNodeFindsItsCause(t *testing.T) {
 	}{
 		"disk":                      {func(r *rig) { r.samples[0] = slowDisk }, pb.Slowness_DISK, false},
 		"processor":                 {func(r *rig) { r.samples[0] = starved }, pb.Slowness_PROCESSOR, true},
+		"time taken by its host":    {func(r *rig) { r.samples[0], r.delays[0] = slowDisk, 15*ms }, pb.Slowness_PROCESSOR, true},
 		"network to its peers":      {func(r *rig) { r.delays[0] = 30 * ms }, pb.Slowness_NETWORK, true},
 		"network to shared anchors": {func(r *rig) { r.samples[0] = waiting }, pb.Slowness_NETWORK, true},
 		"anchors of its own":        {func(r *rig) { r.samples[0], r.sameAnchors = waiting, false }, pb.Slowness_ANCHORS, false},
