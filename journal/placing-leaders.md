@@ -65,6 +65,8 @@ The first version ran on 8 nodes of 4 cores, with a shard each, and a fleet of 6
 
 With those changes the model found a cycle on three nodes. Those that carried a third's work looked slow beside it, since it had none. So a node that leads more than its peers must be twice as slow, and the rule for load acts first.
 
+**The question for a second run:** with those changes, does a node with half its processors give way within 2 s, and stay away, while real hosts take time from others? One machine has no such noise, and the first version passed there.
+
 ## What went wrong
 
 - **A leader with a call every 20 ms never ticked.** It lay dormant again after each, so it never looked at its load. A group whose load counts now keeps its leader awake on a busy node.
