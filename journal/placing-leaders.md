@@ -67,6 +67,31 @@ With those changes the model found a cycle on three nodes. Those that carried a 
 
 **The question for a second run:** with those changes, does a node with half its processors give way within 2 s, and stay away, while real hosts take time from others? One machine has no such noise, and the first version passed there.
 
+It ran on 8 nodes of 4 cores, 5 anchors and 8 machines for the 60,000 clients, at 30,000/s. After 10 s, one node got four busy loops. Each row is one run, and gives each second's p99, in ms.
+
+| Shards | Before the loops | Their first 3 s | After that | The node gave way after | Time that hosts took from the nodes, in % |
+|--:|---|---|---|--:|---|
+| 8 | 30 to 40, but for the first | 102, 118, 60 | 40 to 54, and over 50 in 4 of 16 | 1.2 s | 0, 1, 6, 2, 0, 45, 6, 0 |
+| 16 | 34 to 46, but for the first two | 95, 85, 70 | 69, 61, 60, and then 35 to 53 | 0.8 s | 0, 0, 7, 19, 1, 12, 4, 0 |
+
+So it gives way in time, and stays away, but **p99 is not under 50 ms in every second from 2 s on.** We think that the rest is quiet clients, whose next call still goes through the slow node, and did not trace it.
+In an earlier run, such calls were 8% of all in the first seconds, and 1.5% later.
+The first run's script stopped the servers before its last second and its check of the heads. In the second, no answer or head was wrong.
+There, two nodes gave way at once, a third took five of their shards, and it was slow itself 5 s later. While the fleet enrolled, six of the eight nodes were slow at some time.
+
+## One shard for each node
+
+A node's work can be spread over several peers only if it leads several shards. That still costs too much to be the default.
+
+| Three nodes on four cores of a busy machine, in turns | 3 shards | 6 shards |
+|---|---|---|
+| Saturation, in thousands a second | 58, 61, 40 | 49, 53, 42 |
+| µs a commit there | 59, 61, 87 | 80, 71, 85 |
+| µs a commit at 20,000/s | 100, 104, 108 | 113, 113, 117 |
+
+On the separate machines, 16 shards had a p50 of 16 to 19 ms where 8 had 12 to 13, and no better tail. What would change that is one message to each peer, and one wake-up, for all of a node's shards.
+So by default a slow node's work goes to one peer, and stays if that peer has no room. A hot shard can't be evened out until it is split.
+
 ## What went wrong
 
 - **A leader with a call every 20 ms never ticked.** It lay dormant again after each, so it never looked at its load. A group whose load counts now keeps its leader awake on a busy node.
