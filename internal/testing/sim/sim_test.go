@@ -46,6 +46,7 @@ var rareEvents = []string{
 	"acknowledgements relayed", "reads relayed", "fault: node site lost",
 	"proofs sent by datagram", "datagrams that came again after their answer", "datagrams of revoked clients", "datagrams that were not authentic", "tickets refused",
 	"datagrams answered: needs more padding", "datagrams answered: wrong date", "datagrams answered: the queue has ended", "old requests sent with a new ticket",
+	"handovers by leaders that were slow", "handovers by leaders that were busy",
 	"gates closed", "clients called back", "writes that ended at a gate",
 	"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records", "records read", "gaps in the records: dropped",
 	"archived shards compared", "changes judged by a site's loss", "evidence judged", "omissions from listings checked", "calls of revoked clients",
