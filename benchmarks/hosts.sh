@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: hosts.sh RATE [flags of "ledgerlock bench"]
 #
-# Measures one point as ledgerlock.sh does, on a production cluster whose hosts each have a node and an anchor.
-# A host is an address and some cores of this machine. It needs ip and unshare.
+# Measures one point as ledgerlock.sh does, on a cluster whose hosts each have a node and an anchor.
+# A host is a loopback address and some cores of this machine. It needs ip and unshare.
 #
 #   HOST_CPUS      the cores of each host ("0-3 4-7 8-11 12-15 16-19")
 #   LOAD_CPUS      cores of the load (20-31)
@@ -31,10 +31,9 @@ export HOST_CPUS=${HOST_CPUS:-0-3 4-7 8-11 12-15 16-19} LOAD_CPUS=${LOAD_CPUS:-2
 read -r -a hosts <<<"$HOST_CPUS"
 
 ip link set lo up
-ip address add 192.0.2.1/24 dev lo
-echo "record = \"$work/record\"" >"$work/topology.toml"
+echo "development = true" >"$work/topology.toml"
 for ((i = 1; i <= ${#hosts[@]}; i++)); do
-	printf '[[node]]\naddress = "192.0.2.%d:7400"\n[[anchor]]\naddress = "192.0.2.%d:7401"\n' $i $i >>"$work/topology.toml"
+	printf '[[node]]\naddress = "127.0.0.%d:7400"\n[[anchor]]\naddress = "127.0.0.%d:7401"\n' $i $i >>"$work/topology.toml"
 done
 
 # ledgerlock.sh runs this in place of the binary. Each host has its own memory for its anchor, which ends with its power.
@@ -53,8 +52,6 @@ serve)
 	exec taskset --cpu-list "${cpus[${2##*-} - 1]}" "$PROGRAM" "$@"
 	;;
 status)
-	until token=$("$PROGRAM" resume "${@:2:4}" --json | grep --only-matching 'first-start-[0-9a-f]*' | head -n 1) && [[ -n $token ]]; do sleep 0.2; done
-	"$PROGRAM" resume "${@:2:4}" --confirm "$token"
 	"$PROGRAM" "$@" --strict
 	for machine in ${RESTORE:+node-$RESTORE anchor-$RESTORE}; do
 		kill -STOP "$(<"$LOG_DIR/$machine.pid")"

@@ -24,3 +24,13 @@ With a retention, the archiver starts a new base once the changes outweigh the l
 ## Checks
 
 `scenario.TestContentsStayDroppedOnlyIfTheClusterHadDroppedThem` reads every version of a random history after a restore, with the same retention, a longer one, and dates that would drop everything.
+
+`RETENTION=10s DURATION=150 benchmarks/restore.sh 10000 --objects 20000` ran once for each build, with three nodes on a busy machine, so its times say little. These are the largest node's MiB.
+
+| | The live cluster | Its folder | The peak of its first start | Once it serves |
+|---|--:|--:|--:|--:|
+| Release 0.5 | 637 | 2,219 | 4,445 | 2,344 |
+| With both changes | 591 | 422 | 1,037 | 570 |
+
+The archiver made five bases in place of one. That alone would have left a folder of 864 MiB, and leaving the dropped contents out took the other 442.
+The peak is still 1.75 times the live disk, since a node holds all of its seeds while it imports them. Importing one shard at a time, or from the archive itself, would end that.

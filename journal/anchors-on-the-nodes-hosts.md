@@ -25,3 +25,17 @@ The simulator got its faults first (`hosts.go`): a host loses power, pauses, sta
 We also tried to check that `resume` never calls a node behind that has always had its own disk. One seed in 120 showed that it can, while a replica is still copying a log. So an honest power cut during a move or a split may ask for the flag.
 
 `e2e.TestThreeHostsMakeACluster` puts one host back, then two, and then reboots one while another is dead.
+
+## Two near sites and a distant one
+
+`benchmarks/sites.sh 10ms,60ms,60ms 2000 --objects 6000` ran three times for 4 or 5 s, on a quiet machine with 32 cores, with three nodes, nine anchors and the leaders in site 1. No run had a wrong answer or an unknown one.
+
+| Commits | p50, ms | p99, ms |
+|---|--:|--:|
+| From site 1 | 15 to 16 | 19 to 20 |
+| From site 2 | 26 to 27 | 32 to 42 |
+| From the distant site | 77 to 78 | 82 to 84 |
+| From site 1, while the distant site is cut off | 15 to 16 | 17 to 23 |
+| From site 1, while site 2 is cut off | 75 to 76 | 306 to 361 |
+
+So a commit waits only for the near site. Without that it takes the distant round trip, and for at least three seconds about one in a hundred took 300 to 400 ms, which we have not traced. The loss of the leaders' own site was not timed.
