@@ -219,5 +219,6 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [the-load](the-load.md): A real overload, text, and what the load itself costs.
 - [figures-of-0.5](figures-of-0.5.md): What the fixes of 0.5 cost.
 - [figures-of-earlier-releases](figures-of-earlier-releases.md): The figures of the second and third releases.
+- [storms-by-datagram](storms-by-datagram.md): The sockets, and what cold commits, returning fleets and callers in doubt gained.
 - [return-of-a-million](return-of-a-million.md): 900,000 appliances return, with a site down.
 - [second-release-at-scale](second-release-at-scale.md): Earlier releases on up to 48 nodes, and with 50 million records.

@@ -12,5 +12,8 @@ We think that the waiting clients' pings and retries then keep the network full,
 
 **Attempt.** Retries that back off by up to eight round trips (`3bc03783`) brought the fleet back after 31 s in one run. We did not keep that.
 
+A fleet with tickets needs far fewer packets, and [came back with none dropped](../storms-by-datagram.md#a-network-that-is-short-of-packets) where TLS lost tens of thousands. Priority for the servers' packets made it worse.
+The bug remains for clients without UDP or tickets, which is what the test has, and for a larger fleet on the same link.
+
 **Test.** `scenario.TestAReturningFleetThatFillsTheNetworkCostsNoShardItsLeader` is expected to fail, and did with each of 16 seeds. It ends at the first loss of the leader.
 Its network has no congestion control, and charges nothing for a packet that is sent again. So it shows how the trouble starts, and not how long it would last.

@@ -12,4 +12,6 @@ On slower machines we saw clients' dials stretch a rotation far beyond 30 s. But
 **To try.** Reading a socket takes under 4% of such a node's time. So a loop could read every connection promptly, within its byte budget, and queue the calls by urgency and age.
 The library could also use the late answer to an earlier copy of a request, which it now discards.
 
+Calls that come by datagram are now queued in that way (`frontend/waiting.go`). Connections are not, and the run that found this has not been repeated. The simulator's overload delays every datagram alike, so the test can't show that gain.
+
 **Test.** `scenario.TestACallerInDoubtDoesNotWaitBehindAllNewWork` is expected to fail. It imposes a rotation of 31 s, so it shows that a `Resolve` waits for that, and not how a rotation gets so long.

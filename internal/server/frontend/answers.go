@@ -79,7 +79,7 @@ func (l *loop) answer(v *visit, r *received, reply *pb.Reply) {
 		padTo = min(r.back.brought, datagram.MaxSize)
 	}
 	if !l.port.send(&r.back, &v.keys, reply, padTo) {
-		needed := min(datagram.PaddingFor(reply.SizeVT()), math.MaxUint32)
+		needed := min(datagram.PaddingFor(reply.SizeVT()), math.MaxInt32)
 		l.port.send(&r.back, &v.keys, &pb.Reply{Status: pb.Reply_BUSY, NeedsSize: uint32(needed), QueueMs: reply.QueueMs}, 0)
 	}
 	v.last = r.back

@@ -28,17 +28,6 @@ func suitLink(conn net.Conn) (isDistant bool) {
 // suitAgain is suitLink for a connection that may have closed.
 func suitAgain(conn net.Conn) (isOpen bool) { return control(conn, func(fd int) { suitSocket(fd) }) }
 
-// prefer has the packets of a link between two servers pass a fleet's: in this machine's queues, and in any network that heeds
-// the class for data that must not be late (AF21 in RFC 4594). This is for speed alone, so a refusal does not matter.
-func prefer(conn net.Conn) {
-	const af21, interactive = 18 << 2, 6 // The second is the highest priority that needs no privilege.
-	control(conn, func(fd int) {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, af21)
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, af21)
-		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, interactive) // IP_TOS overwrites this, so it comes last.
-	})
-}
-
 // delayAcks lets a new connection's acknowledgements wait for its answers. Linux begins with a packet for each.
 // A listener passes that on to its connections.
 func delayAcks(socket any) {

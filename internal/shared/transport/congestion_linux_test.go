@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"log/slog"
 	"net"
 	"testing"
 	"time"
@@ -61,23 +60,5 @@ func TestALinkBetweenServersIsJudgedAgain(t *testing.T) {
 			t.Fatal("a near link that began with BBR has kept it")
 		}
 		control(conn, func(fd int) { name = must.Get(unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)) })
-	}
-}
-
-func TestOnlyLinksBetweenServersHavePriority(t *testing.T) {
-	issuer := must.Get(pki.NewIssuer(time.Now()))
-	l := must.Get(holder(issuer, pki.Node).Listen("127.0.0.1:0", slog.New(slog.DiscardHandler))).(*tlsListener)
-	defer l.Close()
-	accepted := make(chan Stream)
-	go func() { _ = l.Serve(func(s Stream) { accepted <- s }) }()
-	for role, want := range map[pki.Role]bool{pki.Node: true, pki.Anchor: true, pki.Client: false} {
-		dialed := must.Get(holder(issuer, role).Dial(t.Context(), l.Addr().String(), pki.Node, time.Minute))
-		for _, conn := range []net.Conn{dialed.(*tlsStream).raw.Conn, (<-accepted).(*tlsStream).raw.Conn.(*socket).Conn} {
-			must.Equal(t, control(conn, func(fd int) {
-				must.Equal(t, must.Get(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY)) > 0, want)
-				must.Equal(t, must.Get(unix.GetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS)) > 0, want)
-			}), true)
-			must.Do(conn.Close())
-		}
 	}
 }

@@ -11,8 +11,6 @@ func suitLink(net.Conn) (isDistant bool) { return false }
 
 func suitAgain(net.Conn) (isOpen bool) { return false }
 
-func prefer(net.Conn) {}
-
 func delayAcks(any) {}
 
 func isCongested(net.Conn) bool { return false }
