@@ -40,7 +40,7 @@ A client that trusted its predicted keys would save that, but [an emergency or a
 The first row is 5,650 a second for each core, and the second 3,090. `status` answered throughout, within 0.9 s.
 The least that the first could need is 30,000 heads at the 70 µs that a prototype's cold head took, and 6,000 resolves at 50, or 2.4 core-seconds. The nodes took 4.2, and each answer took 2.3 datagrams, which includes the probes of the third of the fleet whose node was down.
 The last watches are those that kept running, and noticed their dead connection only at their next heartbeat. Meanwhile other commits had a p99 of 35 ms.
-The victims of `fleet-return` had IDs without verdicts, but had not sent them (see the wrong guesses), so the nodes closed those and did not look them up.
+The victims of `fleet-return` had IDs without verdicts, but had not sent them (see the wrong guesses), so the nodes closed those and did not look them up. With that mended, on a busy machine, 99% of 15,000 were back in 1.5 s on two cores, or 5,040 a second for each.
 
 | `partition-storm`: 12,000 of 60,000 in doubt, at 20,000/s | Verdicts after the heal: half, 99% | The others' worst second, p99 | Handshakes each | Core-seconds: nodes, load |
 |---|--:|--:|--:|--:|
