@@ -25,6 +25,30 @@ What differs between its users is only which segments they ask for.
 
 A purge does not trust its compaction. Pebble moves a table without rewriting it if nothing overlaps it, and keeps what a snapshot has seen. So the store writes each value again, compacts, and then counts the versions in its tables.
 
+## Three nodes become nine
+
+`FILL_RATE=40000 WINDOW_S=70 SETTLE_S=25 benchmarks/grow.sh 5000`. All servers shared ten cores and a disk in memory, on a machine with far more work than cores, so the latencies say little. Each column is one run.
+The load goes on writing, so the total is compared with what three nodes would have held by then.
+
+| | Release 0.5 | With evacuation | Again, with a fill of 30,000/s and a window of 60 s |
+|---|--:|--:|--:|
+| On disk before, MB | 3,056 | 3,101 | 2,446 |
+| On disk after, MB | 9,678 | 5,619 | 4,742 |
+| That, over what three nodes would hold | 1.98 | 1.12 | 1.16 |
+| The largest disk, over the mean | 1.46 | 1.05 | 1.07 |
+| Balanced after, s | 45 | 62 | 29 |
+| p99 of the whole window, ms | 53 | 78 | 35 |
+| Written by all nodes since their start, MB | 10,971 | 18,103 | |
+| Their CPU, s | 438 | 469 | |
+
+The third run had other changes to the log's writes, so its bytes and CPU don't compare. Its machine was no quieter, but none of these settles whether p99 stays under 50 ms.
+
+Giving back 4.1 GB cost 7.1 GB of writes, and about 30 s of CPU. The least is about 3.3 GB: the third of the old logs that stays, and the half of each parent that stays.
+We did not trace the rest. A parent's compaction may rewrite a table once for each level, and again where two steps share it.
+
+A node that is not emptying anything writes no more than before: the fills wrote 1.02 times what they left on disk, in both releases.
+At saturation on nine cores, a change of the root key rewrote about 1.4 GB on each of three nodes within 23 s. Commits went from between 60,000 and 75,000 a second to between 57,000 and 73,000, and p50 from about 25 ms to about 46.
+
 ## The sweep's own time
 
 `go test ./internal/server/store -bench Sweep` sweeps 100,000 commits of 100 B. With `evacuate` in place, a third of that went to parsing statements, of which a sweep needs only the kind and the link.
@@ -39,6 +63,7 @@ Without that, with sets of bits for each chunk, and with its deletions in order,
 
 ## What is left
 
+- Upkeep shares the background's time with a check, so `status --strict` takes longer meanwhile.
 - A parent keeps its child's records, which are an eighth of the standard load's bytes.
 - A late entry with old keys counts only once it is applied. One that a follower logs after its barrier, and that never commits, stays until the next purge.
 - Contents that no replica can read keep their segment, so that node is never purged. The status says so.
