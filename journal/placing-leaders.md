@@ -92,6 +92,11 @@ A node's work can be spread over several peers only if it leads several shards. 
 On the separate machines, 16 shards had a p50 of 16 to 19 ms where 8 had 12 to 13, and no better tail. What would change that is one message to each peer, and one wake-up, for all of a node's shards.
 So by default a slow node's work goes to one peer, and stays if that peer has no room. A hot shard can't be evened out until it is split.
 
+## Half the load on one node
+
+`SHARDS=8 benchmarks/machines.sh 8000 --fleet --hot-shards 2,6/8`, with four nodes of one core and 3,000 clients, on a busy machine. In two runs p99 was 60 and 71 ms, against 53 in one run with an even load.
+The node passed one of its two shards on as busy. In both runs it was found slow 1.5 to 2.7 s later, and gave up the other. We think that it was still forwarding for the first shard's clients, which its load does not count.
+
 ## What went wrong
 
 - **A leader with a call every 20 ms never ticked.** It lay dormant again after each, so it never looked at its load. A group whose load counts now keeps its leader awake on a busy node.
@@ -107,3 +112,17 @@ Only a leader knows its followers' progress, and the node that stops may be the 
 
 A datagram has no connection whose end would tell its client. In the simulator, which loses half of ICMP's refusals, a stop cost calls 200 to 400 ms. So the node now goes on serving, with a mark in each reply, until no such call has come for 100 ms.
 It then turns new calls away, and lets those end that it has forwarded. A client that was quiet throughout still depends on ICMP, and without that its next call takes 400 ms.
+
+## Failures under load
+
+`benchmarks/failover.sh FAULT RATE --fleet`, with 10,000 clients by datagram, and three nodes that shared three cores of a busy machine. They saturated at 35,000/s. Each cell is the slowest call of one run, in seconds. No answer was wrong.
+
+| Commits/s | Killed | Paused | Cut off | Stopped |
+|--:|--:|--:|--:|--:|
+| 12,000 | 0.42 | | | 0.26 |
+| 24,500 | 1.51 | 1.44 | 1.36 | 0.76 |
+
+**That misses the goals of 1 s, and of 100 ms for a planned stop.** At the higher rate, the seconds of the node's return had p99s of 0.5 to 1.3 s, and were as bad as its absence or worse.
+It catches up at full speed, on the cores that its peers need, so pacing that is the next thing to try. We did not trace it, nor the planned stop's slowest call.
+
+After every node and anchor had been killed at 12,000/s, p50 and p99 were back to 20 and 35 ms within 5 s of `resume`.
