@@ -103,6 +103,8 @@ type waiter struct {
 type Starter interface {
 	// Start never waits. It reports whether it took the step, whose result will notify the saver.
 	Start() bool
+	// IsDear reports whether Start is likely to make a system call.
+	IsDear() bool
 }
 
 // New returns a cluster's state directory. It calls open when it first needs the disk.

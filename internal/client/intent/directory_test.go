@@ -150,6 +150,7 @@ func TestASaveThatGivesUpLeavesAnotherCallsIntent(t *testing.T) {
 type starter func() bool
 
 func (s starter) Start() bool { return s() }
+func (starter) IsDear() bool  { return true }
 
 func TestTheNextStepIsTakenOnlyForASaveThatSucceeds(t *testing.T) {
 	const stall, long = time.Second, time.Minute

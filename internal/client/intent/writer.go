@@ -83,11 +83,32 @@ func (d *Directory) pause(timeout time.Duration) (woken bool) {
 	return d.wait(context.Background(), d.wake, timeout)
 }
 
-func answer(waiters []*waiter, err error) {
+// dearStarts is how many dear steps one goroutine takes. If the writer took them all, the clients that share it
+// would be limited to one core's system calls, and their next sync would wait.
+const dearStarts = 8
+
+func (d *Directory) answer(waiters []*waiter, err error) {
+	var dear []*waiter
 	for _, w := range waiters {
 		w.err = cmp.Or(err, w.refusal)
 		w.done.Store(true)
-		if w.err != nil || !w.sleeps.Swap(false) || !w.next.Start() {
+		switch {
+		case w.err != nil || !w.sleeps.Swap(false):
+			w.wake.Notify()
+		case len(waiters) > dearStarts && w.next.IsDear():
+			dear = append(dear, w)
+		default:
+			startAll(w)
+		}
+	}
+	for chunk := range slices.Chunk(dear, dearStarts) {
+		d.rt.Go(func() { startAll(chunk...) })
+	}
+}
+
+func startAll(waiters ...*waiter) {
+	for _, w := range waiters {
+		if !w.next.Start() {
 			w.wake.Notify()
 		}
 	}
@@ -138,7 +159,7 @@ func (d *Directory) runWriter() {
 		err = nil
 	}
 	d.unlockSender()
-	answer(take(&d.closers), err)
+	d.answer(take(&d.closers), err)
 	d.running, d.log.spare, d.log.records = false, nil, nil
 }
 
@@ -160,7 +181,7 @@ func (d *Directory) retryIn(pause time.Duration) {
 
 func (d *Directory) serveReaders() {
 	if readers := take(&d.readers); len(readers) > 0 {
-		answer(readers, d.describe(d.read()))
+		d.answer(readers, d.describe(d.read()))
 	}
 }
 
@@ -197,7 +218,7 @@ func (d *Directory) flush(withHeads bool) error {
 		w.refusal = w.write.overtaken()
 	}
 	return d.unlocked(func() error {
-		answer(savers, err)
+		d.answer(savers, err)
 		return err
 	})
 }

@@ -140,6 +140,9 @@ func (w *Call) Start() bool {
 	return true
 }
 
+// IsDear reports whether Start will probably send datagrams, and not just queue the request for a connection's goroutine.
+func (w *Call) IsDear() bool { return w.pool.grams != nil && w.pool.grams.chosen.Load() }
+
 // Advance does what is due, and never waits. The call ends with the first reply that is not an invitation to send
 // the request again, or with an error, after which any number of copies may have arrived. Until then Advance returns
 // neither, but the time after which it must be called again. It sets the request's tag.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/datagram"
@@ -31,6 +32,8 @@ type datagrams struct {
 	ticketing
 	flows
 	path path
+
+	chosen atomic.Bool // The last try went this way. It may be read without the mutex.
 
 	pending    []*Call // These are owed a reply. The oldest is first. Invariant: there are none while the path is unproven.
 	gate       gate
@@ -61,13 +64,16 @@ func (p *Pool) takesDatagram(w *Call, now time.Duration) bool {
 	switch {
 	case !small || w.request.GetRead().GetContents() && now < g.largeUntil:
 	case g.path.stage == unproven:
+		g.chosen.Store(false)
 		return false
 	case !g.ticket.Fits(datagram.Header{Signers: make([]uint64, datagram.MaxSigners)}, w.size+maxAdded):
 	case len(g.pending) == maxUnderWay:
 		g.busyUntil = now + busyFor
 	case !p.isBusy(now):
+		g.chosen.Store(true)
 		return true
 	}
+	g.chosen.Store(false)
 	g.neededUntil = max(g.neededUntil, now+idleAfter)
 	return false
 }
@@ -409,7 +415,7 @@ func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Durati
 // hearByDatagram takes what a connection would be told in its Hello and its notices.
 func (p *Pool) hearByDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Duration) {
 	g := p.grams
-	if reply.KeyGeneration != 0 {
+	if reply.KeyGeneration != 0 && reply.Hello == nil { // A pong may come while the shard is lost, a moment before that is accepted.
 		p.predictFrom(reply, now)
 	}
 	p.hearOfCluster(reply, now)

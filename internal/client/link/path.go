@@ -36,7 +36,7 @@ type path struct {
 	// These estimate the time that a call takes, as in RFC 6298. They are 0 until one has been answered.
 	smoothed, deviation, tookAt time.Duration
 
-	misses   int // This counts the recent fallbacks, and the probes that have tried to prove the path.
+	misses   int // This counts the recent fallbacks, and the probes that have tried to prove the path. Each answer forgives one.
 	fellAt   time.Duration
 	proofsAt time.Duration // The next such probe is due then.
 }
@@ -177,7 +177,7 @@ func (p *path) measure(took time.Duration) {
 // answered says that the oldest call has its reply. Replies to later ones show nothing, since only its datagrams may be too large to pass.
 // If calls are left, the oldest of them was sent at since. It reports whether they must be sent again.
 func (p *path) answered(since time.Duration, callsLeft bool) (resend bool) {
-	p.pongs = 0
+	p.pongs, p.misses = 0, max(p.misses-1, 0)
 	return p.recover(since, callsLeft)
 }
 
