@@ -43,13 +43,18 @@ On two cores of that machine at a load average near 300, both collapsed: datagra
 
 - **A loss or an emergency is on no schedule.** With keys predicted for a whole period, the first commit after an accepted loss had an ID below the new floor, and stayed unknown for good.
   We thought of minting a new ID when the only copy is answered as too old. But that status has no proof, so the thief of a ticket key could have a change committed twice.
-  Now a prediction holds for 10 s after the last reply. That costs a round trip for a client that commits less often, and leaves a window of 10 s.
+  Now a prediction holds for 10 s after a shard last answered. That costs a round trip for a client that commits less often, and leaves a window of 10 s.
 - **News comes by polling.** An idle client was stranded when all its nodes were replaced within seconds. It now pings about as often as TCP's keep-alives went, which leaves a window of 30 s, or 4 minutes on a distant link.
   Keeping the connection open would close that, but a node would again need a file and 17 KiB for each client.
 
 ## The saved ticket
 
 We first meant to seal a ticket only for a key in a TPM. But a key may also be in a `key_file` on another disk, and a state directory may be backed up without its profile. So the file is always encrypted under a secret from the private key: by HKDF for a key in memory, and by an HMAC in the TPM.
+
+## The client's processor
+
+In a profile of a fleet's load on a busy machine, sealing and sending a commit's two datagrams took about 22 µs, four fifths of it in the kernel. The state directory's writer did that for every commit after its sync, so clients that share a directory could not pass about 37,000 commits/s.
+It now hands a crowd's sends to other goroutines, eight each. That saves no time, but spreads it. One system call for both datagrams (UDP segmentation) is the next thing to try.
 
 ## Wrong guesses
 

@@ -218,7 +218,7 @@ func (p *Pool) takeDatagram(f *flow, tag uint64, reply *pb.Reply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch g, now := p.grams, p.rt.Elapsed(); {
-	case reply.QueueEnded && f == g.own: // This may have the tag of any earlier call. A replay would only let a write through.
+	case reply.QueueEnded && f.address == g.address: // This may have the tag of any earlier call. A replay would only let a write through.
 		g.path.described(now, 0, 0)
 		g.gate.open()
 		g.calledBack = tag
@@ -267,7 +267,7 @@ func (p *Pool) otherAddress() string {
 // takePong ends a silence. If it is from another node that can serve, the client moves there.
 func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 	g := p.grams
-	if f.tag = 0; f.copies == 1 {
+	if f.tag = 0; f.copies == 1 && reply.QueueMs == 0 && reply.BusyForMs == 0 { // Otherwise it may have waited to be read.
 		p.timing.measure(now - f.probedAt)
 	}
 	own, proves := f == g.own, g.path.stage == unproven

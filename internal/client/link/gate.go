@@ -186,15 +186,25 @@ func (h *Holdback) probe(now time.Duration) {
 
 // watchNode leaves a node that has gone without closing its connection, which opens the gate. It returns how soon to look again.
 func (h *Holdback) watchNode(now time.Duration) time.Duration {
-	if g := h.pool.grams; h.conn == nil {
-		if left := g.heardAt + heldSilence - now; left > 0 {
-			return left
-		}
-		g.path.sent(g.heardAt)
-		return h.pool.watchPath(now)
+	p := h.pool
+	if h.conn != nil {
+		return p.watchHeld(h.conn, now)
 	}
-	if left := h.conn.heardAt() + heldSilence - now; left > 0 {
+	g := p.grams
+	wait := g.heardAt + heldSilence - now
+	if wait <= 0 {
+		g.path.sent(g.heardAt)
+		wait = p.watchPath(now)
+	}
+	if c := p.main; c != nil && c.gate.queue != 0 { // That is owed a call back too, and the write may need it.
+		wait = min(wait, p.watchHeld(c, now))
+	}
+	return wait
+}
+
+func (p *Pool) watchHeld(c *conn, now time.Duration) time.Duration {
+	if left := c.heardAt() + heldSilence - now; left > 0 {
 		return left
 	}
-	return h.pool.watch(h.conn, now)
+	return p.watch(c, now)
 }
