@@ -290,7 +290,9 @@ func (p *Pool) hearOnConnection(c *conn, reply *pb.Reply, recovered bool, now ti
 	if reply.BusyForMs != 0 {
 		c.busyUntil = now + min(time.Duration(reply.BusyForMs)*time.Millisecond, maxBusy)
 	}
-	p.noteQueue(&c.gate, reply, reply.Tag, now)
+	if p.noteQueue(&c.gate, reply, reply.Tag, now); reply.QueueEnded && p.grams != nil {
+		p.grams.callBack(c.address, now)
+	}
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
@@ -410,7 +412,7 @@ func (p *Pool) unserved(c *conn, reply *pb.Reply, now time.Duration) {
 	}
 }
 
-// distrust turns away from every connection to a node, and takes the datagrams along unless it is only silent.
+// distrust turns away from every connection to a node, and takes the datagrams along.
 func (p *Pool) distrust(c *conn, why error) {
 	p.search.avoid = c.address
 	for _, l := range p.routes.leaders {
@@ -426,7 +428,7 @@ func (p *Pool) distrust(c *conn, why error) {
 		p.main.doubt, p.main.trouble = why, why
 		p.startSearch()
 	}
-	if p.usesDatagrams() && p.grams.address == c.address && !errors.Is(why, errSilent) {
+	if p.usesDatagrams() && p.grams.address == c.address {
 		p.leaveNode(p.rt.Elapsed())
 	}
 }

@@ -218,16 +218,23 @@ func (p *Pool) takeDatagram(f *flow, tag uint64, reply *pb.Reply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch g, now := p.grams, p.rt.Elapsed(); {
-	case reply.QueueEnded && f.address == g.address: // This may have the tag of any earlier call. A replay would only let a write through.
-		g.path.described(now, 0, 0)
-		g.gate.open()
+	case reply.QueueEnded: // This may have the tag of any earlier call. A replay would only let a write through.
 		g.calledBack = tag
-	case g.expects(f, tag) && !reply.QueueEnded:
+		g.callBack(f.address, now)
+	case g.expects(f, tag):
 		if tag == g.calledBack { // The call back has overtaken this reply, whose queue has therefore ended.
 			reply.QueueMs, reply.BusyForMs = 0, 0
 		}
 		p.reviewHolder(f, reply, now)
 		p.deliverDatagram(f, tag, reply, now)
+	}
+}
+
+// callBack takes the word of the node at an address that its queue has ended, by either transport.
+func (g *datagrams) callBack(address string, now time.Duration) {
+	if address == g.address {
+		g.path.described(now, 0, 0)
+		g.gate.open()
 	}
 }
 
@@ -268,7 +275,7 @@ func (p *Pool) otherAddress() string {
 func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 	g := p.grams
 	if f.tag = 0; f.copies == 1 && reply.QueueMs == 0 && reply.BusyForMs == 0 { // Otherwise it may have waited to be read.
-		p.timing.measure(now - f.probedAt)
+		p.timing.measure(min(now-f.probedAt, 3*p.timing.roundTrip+minProbeWait)) // One stray pong must not stretch every timer.
 	}
 	own, proves := f == g.own, g.path.stage == unproven
 	if !own && (reply.Status == pb.Reply_UNAVAILABLE || reply.SlowNode) && g.path.unanswered < 2 && !proves {

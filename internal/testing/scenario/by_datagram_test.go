@@ -374,7 +374,7 @@ func TestCommitsSurviveDatagramsThatAreLostRepeatedAndLate(t *testing.T) {
 	for range 100 {
 		k.commitsWithin(5 * time.Second)
 		byDatagram += k.byDatagram
-		c.RunFor(c.Between(0, time.Second))
+		c.RunFor(time.Second / 2)
 	}
 	must.Equal(t, byDatagram > 30, true)
 }
