@@ -185,19 +185,21 @@ func (h *Holdback) probe(now time.Duration) {
 }
 
 // watchNode leaves a node that has gone without closing its connection, which opens the gate. It returns how soon to look again.
+// A client that uses both transports is owed a call back on each whose gate is closed, and the write may need either.
 func (h *Holdback) watchNode(now time.Duration) time.Duration {
-	p := h.pool
-	if h.conn != nil {
-		return p.watchHeld(h.conn, now)
+	p, c, wait := h.pool, h.conn, never
+	if c == nil && p.main != nil && p.main.gate.queue != 0 {
+		c = p.main
 	}
-	g := p.grams
-	wait := g.heardAt + heldSilence - now
-	if wait <= 0 {
+	if c != nil {
+		wait = p.watchHeld(c, now)
+	}
+	if g := p.grams; p.usesDatagrams() && g.gate.queue != 0 {
+		if left := g.heardAt + heldSilence - now; left > 0 {
+			return min(wait, left)
+		}
 		g.path.sent(g.heardAt)
-		wait = p.watchPath(now)
-	}
-	if c := p.main; c != nil && c.gate.queue != 0 { // That is owed a call back too, and the write may need it.
-		wait = min(wait, p.watchHeld(c, now))
+		wait = min(wait, p.watchPath(now))
 	}
 	return wait
 }

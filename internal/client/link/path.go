@@ -70,7 +70,7 @@ const (
 	minProofGap, maxProofGap         = 250 * time.Millisecond, time.Hour
 	forgetMisses, forgetUnheardAfter = 10 * time.Minute, 5 * time.Second
 	// A call that has had so many copies, and no reply from a node that answers probes, goes on over TLS.
-	maxCopies = 6
+	maxCopies = 4
 )
 
 // sent says that a call has begun.
@@ -142,7 +142,7 @@ func (p *path) resendAfter(copies int) time.Duration {
 
 // leastResend is resendAfter once a pong has shown that nothing holds the call up. A first copy is then due at once, as after TCP's loss probe.
 func (p *path) leastResend(copies int) time.Duration {
-	return min(minProbeWait<<min(2*max(copies-1, 0), 5), maxResend) + p.timing.roundTrip*3/2
+	return min(minProbeWait<<min(max(copies-1, 0), 5), maxResend) + p.timing.roundTrip*3/2
 }
 
 // putOff returns when to send a copy that is due at some time. A node that is behind probably has the last one in its queue.
