@@ -42,3 +42,23 @@ The search has twelve more sets of bounds. With roots, its cluster forges, repla
 - A replay that came while a command was running missed its chance to pass as it was, and ran the hook. It now waits until the version that it repeats has settled.
 - A version that an outage had taken back, and that then waited for its window, stayed `confirming`. Its wave would have stopped at the time-out.
 - A liar that withholds a good version's contents leaves the appliance only what it finds in its file to go back to. That stays: the bytes are the appliance's own.
+
+## What it costs
+
+`go run ./rollouts -approved` gives each object a bundle of 1 KiB in two files. These are single runs on 32 cores that other work kept at a load of 100 to 200, so **the times are upper bounds, and only the memory is a figure to keep.** The million ran with `-nodes 1 -kinds 1000`.
+
+| Step | 1,000 objects | 100,000 | 1,000,000 |
+|---|--:|--:|--:|
+| For comparison: a `rollout` of one plain file | 0.5 s, 64 MB | 5.2 s, 232 MB | 161 s, 484 MB |
+| `approve new`, which packs | 0.6 s, 70 MB | 11 s, 212 MB | 217 s, 361 MB |
+| `approve sign`, the review | 0.5 s, 67 MB | 8.1 s, 238 MB | 154 s, 328 MB |
+| `approve pack` | 0.3 s, 62 MB | 11 s, 90 MB | 87 s, 341 MB |
+| `rollout --from` | 1.0 s, 73 MB | 13 s, 307 MB | 341 s, 464 MB |
+| `approve new` after one edit, which leaves one object | 0.6 s, 72 MB | 12 s, 224 MB | Not run |
+
+The first row's million takes 25 s on a quiet machine. The approved rollout took 2.1 to 2.6 times as long as that row, which suggests 53 to 65 s there. So the target of 60 s is in doubt until a quiet run.
+An approval with its path triples contents of 1 KiB, and `rollout --from` opens each file twice. Rolling out straight from the change's one file would spare those opens, and all of `approve pack`.
+
+An approved edit of one line in a bundle of 200 kB cost the agent's link 2.3 to 2.6 kB, with its report. After a restart it cost 18 kB, with the handshakes.
+An idle agent had 17.5 MB resident with a small file, as before this change, and 23 MB with a bundle of 960 files of 1 kB. Reading that bundle once a second took 2.6% of a core.
+A binary that was just written in one piece shows 20 MB more, before this change too: the kernel then seems to map its pages in larger runs.
