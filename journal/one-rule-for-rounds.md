@@ -31,7 +31,7 @@ with four nodes of 4 cores, five anchors and 12,000 clients over TLS. Each cell 
 | Server CPU for a commit, µs | | 5,700 | 5,600 | 182 | 324 |
 
 The least is five hops of 1 ms, and two syncs of 0.4: to the leader, a follower, its anchors, the leader and the client. Without relays there are six hops.
-The callers' p99 of 72 ms lay outside the nodes. It was 22 to 82 ms in eight runs whose stages hardly differed, and at 60,000/s both builds fell behind, the new one with half of its cores idle. We take that for the emulated link, whose three threads then slept between packets.
+The callers' p99 of 72 ms lay outside the nodes. It was 22 to 82 ms in eight runs whose stages hardly differed, and at 60,000/s both builds fell behind, the new one with half of its cores idle. We took that for the emulated link, whose three threads slept between packets. They now spin, and [the tail is still there](#on-one-machine-in-turns).
 
 ## The options
 
@@ -51,6 +51,23 @@ The callers' p99 of 72 ms lay outside the nodes. It was 22 to 82 ms in eight run
 **Our first form was 3 ms over the idle cores.** On loopback at 20,000/s that gave rounds of 2 ms and a p50 of 5.1 ms, beside 4.9 before and 4.0 with no round. So only the last core counts now.
 With no round and no least spacing, a shard made 2,200 entries a second at 382 µs a commit. A quarter of a trip in place of an eighth made 1,500 at 346 µs, with the same p50.
 But that would have added over 1 ms between sites, so the spacing stayed an eighth, and got a floor of 0.7 ms.
+
+## On one machine, in turns
+
+`196d528e` and `d312e302` differ only by this work, and both have datagrams. They took three turns on a quiet machine, with runs of 4 to 6 s. No answer was wrong.
+The host held the earlier build's first and third turns back by 18 and 43 core-seconds, and the others by at most 4, so compare the second figures above all.
+
+| Load | Before: p50; p99 in ms; server CPU | After |
+|---|---|---|
+| A fleet of 60,000 at 130,000/s, on 12 cores | 91, 28, 241; 188, 122, 388; 70 to 74 µs | 24, 23, 74; 134, 70, 190; 70 to 73 µs |
+| 12,000 clients at 20,000/s, on those | 5.9, 5.3, 5.9; 10.2, 9.0, 10.7; 290 to 298 µs | **4.3, 4.3, 4.4; 7.3, 7.2, 7.4;** 338 to 350 µs |
+| 24 nodes with 96 shards, at 20,000/s | 18.9, 16.5, 17.3; 36, 32, 33; 356 to 393 µs | 14.3, 14.7, 16.0; 28, 31, 31; 356 to 386 µs |
+| Three sites, at 2,000/s | 15.8, 15.6, 15.9; 21, 19, 20; 6.6 to 6.7 cores | 15.6, 15.5, 15.9; 18, 19, 20; 6.0 to 6.4 cores |
+| `machines.sh`, with 12,000 clients at 20,000/s | 13.6, 14.0, 14.3; 24, 30, 31; 190 to 198 µs | 9.8, 10.7, 10.3; **55, 44, 67;** 354 to 366 µs |
+
+**With 2 ms between processes, the median fell by a quarter, but p99 nearly doubled, and we have not found why.** In the traced runs it lay outside the stages that we timed, whose p99 stayed at 13 ms, and one run with a fixed round of 2 ms had 22.
+So it seems to follow the number of batches. The link's three threads carry several times as many packets, and the load checks a signature for each batch. We measured neither, and a node's reading and replying were not timed.
+The benchmark's stolen time has been run only with 0.5 here, where it took p99 from 50 to 72 ms on a busy machine.
 
 ## The question for separate machines
 
