@@ -326,3 +326,33 @@ func TestARevertedVersionDoesNotReturnWhenALaterOneFails(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkThatReturnsWhileTheAgentIsNotLookingRejectsNothing(t *testing.T) {
+	for _, held := range []bool{true, false} {
+		settledSite(t, func(s *site) {
+			s.duringHook(func() { s.outage(2 * time.Minute) })
+			s.commit("new")
+			if held {
+				s.after(65*time.Second, func() { s.byHand(Hold(s.path())) })
+				s.after(3*time.Minute, s.release)
+			} else {
+				s.run(65 * time.Second)
+				time.Sleep(2 * time.Minute)
+			}
+			s.run(10 * time.Minute)
+			s.ends("new", "good, new, good, new", "2 applied")
+		})
+	}
+}
+
+func TestARejectedVersionDoesNotReturnWhenALaterOneFails(t *testing.T) {
+	settledSite(t, func(s *site) {
+		s.onHook = func() {
+			s.locked(func() { s.linkCut, s.sparedUntil = s.file() != "good", time.Now().Add(20*time.Second) })
+		}
+		s.commit("late")
+		s.after(5*time.Minute, func() { s.commit("late too") })
+		s.run(20 * time.Minute)
+		s.ends("good", "good, late, good, late too, good", "3 failed confirm, back to 1")
+	})
+}

@@ -80,9 +80,13 @@ func TestLongOutageKeepsDialsFrequentAndFew(t *testing.T) {
 		for s.now < 10*time.Minute {
 			before, limit := s.now, 3100*time.Millisecond
 			started := s.round()
-			if before < 110*time.Second && refusal == nil || before < 20*time.Second {
+			switch {
+			case before >= allowanceFor:
+			case refusal != nil && early < briskTries:
+				limit = max(1150*time.Millisecond, before/restartShare+50*time.Millisecond)
+			case before < 2*time.Minute:
 				limit = 1500 * time.Millisecond
-			} else if before < allowanceFor {
+			default:
 				limit = 25 * time.Second
 			}
 			if s.now-before > limit || s.now > 10*time.Second && len(s.attempts) > 4 {

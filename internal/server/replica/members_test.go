@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/store/storetest"
@@ -163,4 +165,16 @@ func TestAJointQuorumNeedsBothSetsOfVoters(t *testing.T) {
 		counts := func(voter uint64) bool { return slices.Contains(pair[:], voter) }
 		must.Equal(t, isQuorum([]uint64{1, 2, 3, 4}, &pb.Swap{Incoming: 4, Outgoing: 1}, counts), want)
 	}
+}
+
+// An election from surviving logs needs a majority of the voters before the change too.
+func TestAChangeRecordsTheFormerVoters(t *testing.T) {
+	m, _ := soleVoter(new(pb.ShardInfo), 2)
+	stepAll(m, m.raft.Ready().Messages[0].Responses)
+	m.members.FormerVoters = []uint64{7}
+	m.membership.proposeChange(raftpb.ConfChangeAddNode, 2, 6)
+	entries, change, members := m.raft.Ready().Entries, new(raftpb.ConfChange), new(pb.Members)
+	must.Do(proto.Unmarshal(entries[len(entries)-1].Data, change))
+	must.Do(members.UnmarshalVT(change.Context))
+	must.Equal(t, fmt.Sprint(members.Voters, members.FormerVoters), "[1 2] [1]")
 }

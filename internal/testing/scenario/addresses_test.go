@@ -183,3 +183,35 @@ func TestClientGetsPastARemovedNodeThatWasWiped(t *testing.T) {
 		c.ends(k.put(version), version)
 	}
 }
+
+// checkIn is long enough for a client without a connection to ping its node, and then another.
+const checkIn = 35 * time.Second
+
+func TestAnIdleClientWithoutAConnectionOutlivesARestartAndEveryNode(t *testing.T) {
+	c := newChangingCluster(t)
+	k := c.clientOf(c.a, "v1")
+	c.a.restart()
+	c.RunFor(10 * time.Minute)
+	c.replaceNode(c.a, "d")
+	c.RunFor(checkIn)
+	c.replaceNode(c.b, "e")
+	c.replaceNode(c.c, "f")
+	c.ends(k.put("v2"), "v2")
+}
+
+func TestOldMapDoesNotMisleadAClientWithoutAConnection(t *testing.T) {
+	c := newChangingCluster(t)
+	k := c.clientOf(c.c, "v1")
+	d := c.replaceNode(c.a, "d")
+	e := c.replaceNode(c.b, "e")
+	c.RunFor(checkIn)
+	f := c.replaceNode(c.c, "f")
+	c.RunFor(checkIn)
+	e.part(d, f)
+	e.restore(c.empty())
+	heal := c.Part(k.Machine, d.Machine, f.Machine)
+	c.ends(k.put("v2"), "unknown")
+	heal()
+	c.Part(k.Machine, d.Machine)
+	c.ends(k.put("v2"), "v2")
+}

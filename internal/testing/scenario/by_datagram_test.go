@@ -391,6 +391,23 @@ func TestTheGateOfDatagramsHoldsAWriteUntilItsNodeCallsOrFails(t *testing.T) {
 			k.process.Go(func() { must.Do(k.Close()) })
 			must.Equal(c.t, c.RunUntil(moment, w.hasEnded), true)
 		},
+		"the overload goes on": func(c *cluster, k *impatientClient, w *timedWrite) {
+			must.Equal(c.t, c.RunUntil(patience, w.endedAtGate), true)
+			k.keepWriting()
+			must.Equal(c.t, c.RunUntil(patience, k.hasJustCommitted), true)
+		},
+		"its node loses power": func(c *cluster, k *impatientClient, w *timedWrite) {
+			c.a.process.PowerOff()
+			c.RunUntil(patience, w.hasEnded)
+			k.keepWriting()
+			must.Equal(c.t, c.RunUntil(3*time.Second, k.hasJustCommitted), true)
+		},
+		"its node is cut off": func(c *cluster, k *impatientClient, w *timedWrite) {
+			c.Part(c.a.Machine, k.Machine, c.b.Machine, c.c.Machine)
+			c.RunUntil(patience, w.hasEnded)
+			k.keepWriting()
+			must.Equal(c.t, c.RunUntil(3*time.Second, k.hasJustCommitted), true)
+		},
 		"its node is paused": func(c *cluster, k *impatientClient, w *timedWrite) {
 			c.a.process.Pause()
 			c.RunUntil(patience, w.hasEnded)

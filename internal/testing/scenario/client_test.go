@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -58,6 +59,16 @@ func (c *cluster) compression(s *setup.Client) {
 func (c *cluster) overTLS() *cluster {
 	c.onlyTLS = true
 	return c
+}
+
+// bothWays is for a script that connections and datagrams must each get through, by rules of their own.
+func bothWays(t *testing.T, script func(*testing.T)) {
+	given := *keepToTLS
+	defer func() { *keepToTLS = given }()
+	*keepToTLS = false
+	t.Run("by datagram", script)
+	*keepToTLS = true
+	t.Run("over TLS", script)
 }
 
 // pending is a call of the library that is under way.

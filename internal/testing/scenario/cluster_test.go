@@ -38,6 +38,8 @@ const (
 // A script must pass with any seed, since every change to the product gives it another course too.
 var seed = flag.Uint64("seed", 1, "draws the latencies, the order of tasks and every other random choice")
 
+var keepToTLS = flag.Bool("tls", false, "keeps the usual clients from sending datagrams, which fails the scripts about those")
+
 // cluster has three anchors, and one shard on the nodes a, b and c. Node a leads whenever it can.
 type cluster struct {
 	*machine.World
@@ -94,7 +96,7 @@ func (d data) save() data {
 
 // newCluster returns a cluster that serves, after making any changes to its layout.
 func newCluster(t *testing.T, changes ...func(*pb.ClusterMap)) *cluster {
-	c := &cluster{World: machine.NewWorld(t, *seed), t: t, layout: &pb.ClusterMap{Settings: control.DefaultSettings()}}
+	c := &cluster{World: machine.NewWorld(t, *seed), t: t, layout: &pb.ClusterMap{Settings: control.DefaultSettings()}, onlyTLS: *keepToTLS}
 	c.issuer = must.Get(pki.NewIssuer(machine.Epoch))
 	anchors := []string{"anchor-1", "anchor-2", "anchor-3"}
 	for i, name := range anchors {

@@ -142,8 +142,13 @@ var gateFaults = map[string]func(*cluster, []*impatientClient) (end func()){
 	"the connections break": func(c *cluster, _ []*impatientClient) func() {
 		return func() { c.Sever(c.a.Machine) }
 	},
-	"the calls back are lost": func(c *cluster, _ []*impatientClient) func() {
+	"the calls back are lost": func(c *cluster, clients []*impatientClient) func() {
 		c.holdPipes(func(p *machine.Pipe) bool { return p.To.Identity.Role == pki.Client })
+		var deaf []*machine.Flow
+		for _, k := range clients {
+			deaf = append(deaf, k.process.Flows()...)
+		}
+		c.OnDatagram = func(d *machine.Datagram) { d.Drop = d.Answer && slices.Contains(deaf, d.Flow) }
 		return nil
 	},
 	"the keys are rotated": func(c *cluster, _ []*impatientClient) func() {
@@ -158,46 +163,48 @@ var gateFaults = map[string]func(*cluster, []*impatientClient) (end func()){
 }
 
 func TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards(t *testing.T) {
-	for name, fault := range gateFaults {
-		t.Run(name, func(t *testing.T) {
-			c := newRoomyCluster(t)
-			var clients []*impatientClient
-			for i := range 6 {
-				k := c.newImpatientClient(fmt.Sprint("writer-", i), c.nodes[i%3], c.Between(700*time.Millisecond, 1500*time.Millisecond))
-				k.keepWriting()
-				clients = append(clients, k)
-			}
-			c.RunFor(time.Second)
-			c.fallBehind(c.Between(250*time.Millisecond, 600*time.Millisecond))
-			for _, k := range clients {
-				must.Equal(t, c.RunUntil(patience, k.wasHeldBack), true)
-			}
-			end := fault(c, clients)
-			if c.RunFor(c.Between(7*time.Second, 9*time.Second)); end != nil {
-				end()
-			}
-			c.RunFor(c.Between(0, time.Second))
-			c.fallBehind(0)
-			c.RunFor(time.Second)
-			calm := c.Now()
-			c.RunFor(time.Second)
-			running := slices.DeleteFunc(slices.Clone(clients), func(k *impatientClient) bool { return k.stopped })
-			for _, k := range running {
-				k.stopped = true
-			}
-			c.RunFor(2 * time.Second)
-			for _, k := range running {
-				for _, w := range k.writes {
-					if w.ended > calm && (w.verdict.Outcome != ledgerlock.Committed || w.ended-max(w.began, calm) > 10*moment) {
-						t.Errorf("%s: a write from %v to %v ended as %v, though all was calm by %v", k.Name, w.began, w.ended, w.verdict, calm)
+	bothWays(t, func(t *testing.T) {
+		for name, fault := range gateFaults {
+			t.Run(name, func(t *testing.T) {
+				c := newRoomyCluster(t)
+				var clients []*impatientClient
+				for i := range 6 {
+					k := c.newImpatientClient(fmt.Sprint("writer-", i), c.nodes[i%3], c.Between(700*time.Millisecond, 1500*time.Millisecond))
+					k.keepWriting()
+					clients = append(clients, k)
+				}
+				c.RunFor(time.Second)
+				c.fallBehind(c.Between(250*time.Millisecond, 600*time.Millisecond))
+				for _, k := range clients {
+					must.Equal(t, c.RunUntil(patience, k.wasHeldBack), true)
+				}
+				end := fault(c, clients)
+				if c.RunFor(c.Between(7*time.Second, 9*time.Second)); end != nil {
+					end()
+				}
+				c.RunFor(c.Between(0, time.Second))
+				c.fallBehind(0)
+				c.RunFor(time.Second)
+				calm := c.Now()
+				c.RunFor(time.Second)
+				running := slices.DeleteFunc(slices.Clone(clients), func(k *impatientClient) bool { return k.stopped })
+				for _, k := range running {
+					k.stopped = true
+				}
+				c.RunFor(2 * time.Second)
+				for _, k := range running {
+					for _, w := range k.writes {
+						if w.ended > calm && (w.verdict.Outcome != ledgerlock.Committed || w.ended-max(w.began, calm) > 10*moment) {
+							t.Errorf("%s: a write from %v to %v ended as %v, though all was calm by %v", k.Name, w.began, w.ended, w.verdict, calm)
+						}
 					}
 				}
-			}
-			for _, k := range clients {
-				k.checkAnswers()
-			}
-		})
-	}
+				for _, k := range clients {
+					k.checkAnswers()
+				}
+			})
+		}
+	})
 }
 
 // heldWrite returns a client of the leader whose gate has just closed, and a write that has begun to wait there.

@@ -111,36 +111,38 @@ func TestACommitAfterRotationsThatItsNodeHasMissedIsNotClosed(t *testing.T) {
 
 // Until it has the new keys, the shard gives out its old ones. Requests sealed with those have waited through nothing.
 func TestAShardThatMissedRotationsCatchesUpWithoutAClosure(t *testing.T) {
-	const period = 2 * time.Second
-	for _, emergency := range []bool{false, true} {
-		t.Run(fmt.Sprint("emergency ", emergency), func(t *testing.T) {
-			c := newClusterWithControlApart(t, period).overTLS() // A node serves no datagrams until it has caught up with the control group.
-			k := c.connected()
-			session := k.open()
-			each(c.nodes[:3], (*server).kill)
-			c.RunFor(3 * period)
-			if emergency {
-				admin := c.newClientOn(adminID, c.NewDisk("state"))
-				begin(admin, func(ctx context.Context) (ledgerlock.KeyGeneration, error) {
-					return admin.Admin().RotateKeys(ctx, true)
-				})
+	bothWays(t, func(t *testing.T) {
+		const period = 2 * time.Second
+		for _, emergency := range []bool{false, true} {
+			t.Run(fmt.Sprint("emergency ", emergency), func(t *testing.T) {
+				c := newClusterWithControlApart(t, period)
+				k := c.connected()
+				session := k.open()
+				each(c.nodes[:3], (*server).kill)
 				c.RunFor(3 * period)
-			}
-			each(c.nodes[:3], (*server).start)
-			var generations []ledgerlock.KeyGeneration
-			for closures := 0; len(generations) < 3; {
-				v, err := k.commit(session, "any").wait()
-				must.Do(err)
-				if v.Outcome == ledgerlock.Committed {
-					generations = slices.Compact(append(generations, v.Receipt.KeyGeneration))
-				} else if closures++; !emergency || closures > 1 {
-					t.Fatalf("%v, after generations %v", v, generations)
+				if emergency {
+					admin := c.newClientOn(adminID, c.NewDisk("state"))
+					begin(admin, func(ctx context.Context) (ledgerlock.KeyGeneration, error) {
+						return admin.Admin().RotateKeys(ctx, true)
+					})
+					c.RunFor(3 * period)
 				}
-			}
-			must.Equal(t, generations[1] == generations[0]+1, !emergency)
-			must.Equal(t, generations[2] > generations[0]+2, true)
-		})
-	}
+				each(c.nodes[:3], (*server).start)
+				var generations []ledgerlock.KeyGeneration
+				for closures := 0; len(generations) < 3; {
+					v, err := k.commit(session, "any").wait()
+					must.Do(err)
+					if v.Outcome == ledgerlock.Committed {
+						generations = slices.Compact(append(generations, v.Receipt.KeyGeneration))
+					} else if closures++; !emergency || closures > 1 {
+						t.Fatalf("%v, after generations %v", v, generations)
+					}
+				}
+				must.Equal(t, generations[1] == generations[0]+1, !emergency)
+				must.Equal(t, generations[2] > generations[0]+2, true)
+			})
+		}
+	})
 }
 
 // A new leader takes the keys late, and the rotation must not return before it has.

@@ -12,12 +12,12 @@ import (
 )
 
 func TestLastCopyOfAShardOutlivesAMissingSegment(t *testing.T) {
-	c := newCluster(t).overTLS()
+	c := newCluster(t)
 	k := c.newClient()
 	for version := range 12 { // large enough to stay in the log's segments
 		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version+1))
 	}
-	segment, saved := c.a.disk.Names()[2], c.a.disk.Copy()
+	segment, saved := c.a.middleSegment(), c.a.disk.Copy()
 	c.a.disk.Delete(segment)
 	c.b.restore(c.empty())
 	c.c.restore(c.empty())
@@ -87,4 +87,10 @@ func TestASplitStrandsNoLastCopyOnANodeThatWasDown(t *testing.T) {
 	c.c.start()
 	c.RunFor(30 * time.Second)
 	must.Equal(t, c.unreadable(12), 0)
+}
+
+// middleSegment is dense enough for a store to point into. The first ones may not be, and the node's map comes before them.
+func (s *server) middleSegment() string {
+	names := s.disk.Names()
+	return names[len(names)-4]
 }

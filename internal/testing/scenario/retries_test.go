@@ -56,40 +56,44 @@ func TestRequestInFlightIsUnknownUntilItIsFencedOrResolved(t *testing.T) {
 
 // Icechunk: a retry clashed with its own first try, and reported a conflict.
 func TestEveryFirstReplyIsLost(t *testing.T) {
-	c := newCluster(t)
-	k := c.connected()
-	session := k.open()
-	for version := 2; version <= 7; version++ {
-		name := fmt.Sprint("v", version)
-		k.holdReplies()
-		var w write
-		if version <= 4 {
-			w = k.commit(session, name)
-		} else {
-			w = k.put(name)
+	bothWays(t, func(t *testing.T) {
+		c := newCluster(t)
+		k := c.connected()
+		session := k.open()
+		for version := 2; version <= 7; version++ {
+			name := fmt.Sprint("v", version)
+			k.holdReplies()
+			var w write
+			if version <= 4 {
+				w = k.commit(session, name)
+			} else {
+				w = k.put(name)
+			}
+			c.RunFor(moment)
+			must.Equal(t, w.done, false)
+			c.Sever(k.Machine)
+			c.ends(w, name)
 		}
-		c.RunFor(moment)
-		must.Equal(t, w.done, false)
-		c.Sever(k.Machine)
-		c.ends(w, name)
-	}
-	c.holds(7)
+		c.holds(7)
+	})
 }
 
 // CockroachDB: a later error hid an earlier try that might have committed.
 func TestLostReplyThenNoLeaderStaysUnknown(t *testing.T) {
-	c := newCluster(t)
-	k := c.connected()
-	k.holdReplies()
-	w := k.put("v2")
-	c.RunFor(moment)
-	c.b.kill()
-	c.c.kill()
-	c.Sever(k.Machine)
-	v := c.ends(w, "unknown")
-	must.Equal(t, w.err, nil)
-	c.b.start()
-	c.ends(k.resolve(v.ID), "v2")
+	bothWays(t, func(t *testing.T) {
+		c := newCluster(t)
+		k := c.connected()
+		k.holdReplies()
+		w := k.put("v2")
+		c.RunFor(moment)
+		c.b.kill()
+		c.c.kill()
+		c.Sever(k.Machine)
+		v := c.ends(w, "unknown")
+		must.Equal(t, w.err, nil)
+		c.b.start()
+		c.ends(k.resolve(v.ID), "v2")
+	})
 }
 
 // NATS: a dedup entry outlived its dropped proposal.
@@ -172,19 +176,21 @@ func TestOpenFencesASessionThatItHasNotHeardOf(t *testing.T) {
 
 // Kafka's clients: one advance of the fence caused others.
 func TestErrorsUnderLoadMoveNoFence(t *testing.T) {
-	c := newCluster(t)
-	k := c.newClient()
-	session := k.open()
-	for i, fault := range []func(){
-		func() { c.Sever(k.Machine) }, c.a.restart, func() { c.rotate(false) }, c.b.losePower, func() { k.holdReplies() },
-	} {
-		name := fmt.Sprint("v", i+1)
-		w := k.commit(session, name)
-		c.RunFor(time.Millisecond)
-		fault()
-		must.Equal(t, c.ends(w, name).Receipt.WriterGeneration, 1)
-	}
-	must.Equal(t, c.newClient().open().Generation(), 2)
+	bothWays(t, func(t *testing.T) {
+		c := newCluster(t)
+		k := c.newClient()
+		session := k.open()
+		for i, fault := range []func(){
+			func() { c.Sever(k.Machine) }, c.a.restart, func() { c.rotate(false) }, c.b.losePower, func() { k.holdReplies() },
+		} {
+			name := fmt.Sprint("v", i+1)
+			w := k.commit(session, name)
+			c.RunFor(time.Millisecond)
+			fault()
+			must.Equal(t, c.ends(w, name).Receipt.WriterGeneration, 1)
+		}
+		must.Equal(t, c.newClient().open().Generation(), 2)
+	})
 }
 
 // If the library moved a refused change to a new ID, the restored client could prove the first ID closed, and make the change again.

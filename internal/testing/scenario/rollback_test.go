@@ -146,12 +146,12 @@ func TestNodeWithDamagedFilesLeadsWithNothingLost(t *testing.T) {
 
 // A few flipped bits must not cost the shard the rest of its last copy.
 func TestLastCopyOfAShardOutlivesItsDamage(t *testing.T) {
-	c := newCluster(t).overTLS()
+	c := newCluster(t)
 	k := c.newClient()
 	for version := 1; version <= 12; version++ { // large enough to stay in the log's segments
 		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version))
 	}
-	segment := c.a.disk.Names()[2]
+	segment := c.a.middleSegment()
 	flip := func() {
 		c.a.disk.Damage(segment, func(b []byte) []byte {
 			for i := host.BlockSize / 2; i < len(b); i += host.BlockSize { // only contents reach that far into a block
