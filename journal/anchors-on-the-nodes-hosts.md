@@ -39,3 +39,17 @@ We also tried to check that `resume` never calls a node behind that has always h
 | From site 1, while site 2 is cut off | 75 to 76 | 306 to 361 |
 
 So a commit waits only for the near site. Without that it takes the distant round trip, and for at least three seconds about one in a hundred took 300 to 400 ms, which we have not traced. The loss of the leaders' own site was not timed.
+
+## Five hosts of four cores
+
+`RESTORE=2 RESTORE_AFTER=8 benchmarks/hosts.sh 20000 --fleet --duration 18s --series` ran three times on one machine with 32 cores and one disk. It had 60,000 clients on the other 12 cores, with their intents in a shared log on tmpfs. Host 2 lost power, and started a second later on its disks from before the load.
+
+| Run | p50, ms | p99, ms | The worst second's p99: before | as the host dies | while it repairs | Healthy after |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 7.1 | 31 | 46 | 270 | 31 | 4.2 s |
+| 2 | 5.2 | 19 | 25 | 293 | 29 | 3.6 s |
+| 3 | 5.2 | 22 | 32 | 257 | 23 | 3.4 s |
+
+No answer was wrong or unknown, and the slowest took 0.43 s. Only the second in which the host's leaders died was over 50 ms.
+
+The first try gave the hosts addresses outside loopback, and never finished. The likely cause is that all 60,000 clients then share one address's 28,000 ports.
