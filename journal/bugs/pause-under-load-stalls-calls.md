@@ -23,7 +23,7 @@ We traced it on real processes that shared four busy cores with their load, at 3
 A single fault [no longer stalls calls for seconds](../failover-under-load.md). A leader keeps the segments that a silent follower lacks for 200 time-outs, and the follower catches up from those, within its group.
 An earlier fix kept up to four times the usual log in memory instead. With two pauses 1 s apart, that took the slowest call from 5.3 s to 2.5 s, in one run each.
 
-A planned stop now [waits for the peers](../placing-leaders.md#a-planned-stop). What remains is a second crash before the first node has caught up, which [the manual](../../docs/guarantees.md#limits-within-it) has as a limit. A follower can't count towards a quorum before it has the bytes that it missed, so only slowing the leader during every fault would bound the wait.
+A planned stop now [waits for the peers](../placing-leaders.md#a-planned-stop). What remains is a second crash before the first node has caught up, which [the manual](../../docs/guarantees.md#limits-within-it) has as a limit. In Raft, a follower can't count towards a quorum before it has the bytes that it missed, so only slowing the leader during every fault would bound the wait.
 
 A follower that keeps stalling [no longer copies every time](../seeds-that-never-recovered.md).
 

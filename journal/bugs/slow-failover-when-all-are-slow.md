@@ -28,7 +28,8 @@ That [a large entry on a thin link](large-commit-stops-shard-on-slow-links.md) c
 ## Test
 
 `scenario.TestRivalsOnSlowLinksDoNotSplitTheVote`, `TestRivalsWhoseRequestsCrossElectOneOfThemAtOnce` and `TestARivalThatCannotWinDelaysAnElectionOnlyOnce` show the fix.
-`TestAFailoverOnSlowLinksTakesLittleMoreThanItsRoundTrips` has the old test's scene. The time-out and the round trips need 32 s there, and it allows half as long again. Four seeds took 35 to 39 s.
+`TestAFailoverOnSlowLinksTakesLittleMoreThanItsRoundTrips` has the old test's scene. The time-out and the round trips need 32 s there, and it allows half as long again. Sixteen seeds took 33 to 46 s.
+It also holds the first commit to the manual's 35 s, and that took 23 to 32 s. The stretched time-out and the pre-vote are this design's, so only the other round trips bind every design.
 
 ## Cost
 

@@ -48,5 +48,7 @@ func TestAFailoverOnSlowLinksTakesLittleMoreThanItsRoundTrips(t *testing.T) {
 	c.untilCommit(l, 5)
 	c.a.kill()
 	least := timeout + 6*trip + commits*trip*5/2
-	must.Equal(t, tookOver(least*3/2, c.untilCommit(l, commits)), nil)
+	first := c.untilCommit(l, 1)
+	must.Equal(t, tookOver(35*time.Second, first), nil) // The manual promises this.
+	must.Equal(t, tookOver(least*3/2, first+c.untilCommit(l, commits-1)), nil)
 }
