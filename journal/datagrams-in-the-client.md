@@ -54,10 +54,11 @@ We first meant to seal a ticket only for a key in a TPM. But a key may also be i
 ## The client's processor
 
 In a profile of a fleet's load on a busy machine, sealing and sending a commit's two datagrams took about 22 µs, four fifths of it in the kernel. The state directory's writer did that for every commit after its sync, so clients that share a directory could not pass about 37,000 commits/s.
-It now hands a crowd's sends to other goroutines, eight each. That saves no time, but spreads it. One system call for both datagrams (UDP segmentation) is the next thing to try.
+It now hands a crowd's sends to other goroutines, eight each. That saves no time, but spreads it: one process of 15,000 clients went from 26,700 to 36,200 commits/s, in one run each on that machine. One system call for both datagrams (UDP segmentation) is the next thing to try.
 
 ## Wrong guesses
 
 - **Doubling the wait after each false alarm,** as connections do. When the two transports shared that count, a slow node stretched the test of a dead connection to seconds, and writes failed after the overload had ended. A pong already says for how long its node may be silent, so datagrams have no such count.
 - **Waiting out RFC 6298's time-out after a prompt pong.** With delays of up to 3 s the estimate rose to its cap, and one commit took 8 s. And each lost packet cost 560 ms. A pong that names no queue now brings the copy forward.
-- **A call back has the tag of the reply that closed the gate.** The node may have answered a later call that its caller had given up. The client now takes a call back with any tag, since a replay only lets one write through.
+- **A call back has the tag of the reply that closed the gate.** The node may have answered a later call that its caller had given up. The client now takes a call back with any tag, since a replay only lets one write through. It may also overtake its reply, on either socket.
+- **A held write need watch only its own gate's node.** A client may use both transports, and the other's node or connection could die unnoticed during the overload. One that dies with an open gate still costs its next call half a second, which fails `TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards` by 7 ms with seed 7.

@@ -309,11 +309,12 @@ func (p *Pool) takeTicket(c *conn, reply *pb.Reply) {
 	t.disowned, g.ticket, g.renewAt, g.renews = disowned, t, t.saved.RenewAt, c.renews
 	g.setDate(reply.Ticket.TimeMs, now)
 	p.keepTicket()
-	if g.path.stage == unproven {
+	switch g.path.stage {
+	case unproven:
 		g.closeFlows()
 		g.path.startProof()
 		p.provePath(now)
-	} else if g.path.stage == working {
+	case working:
 		p.resendAll(now) // Their replies would be sealed for the old ticket.
 	}
 }
