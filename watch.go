@@ -123,7 +123,7 @@ func (w *watch) run(ctx context.Context) error {
 	}
 	defer w.pool.KeepConnection()()
 	for lostAt := w.rt.Elapsed(); ; {
-		err := w.makeContact(ctx, w.within(lostAt, contactTimeout))
+		err := w.makeContact(ctx, w.within(lostAt, contactTimeout), nil)
 		if err == nil {
 			err = w.connect(ctx, &lostAt)
 		}
@@ -168,7 +168,7 @@ func (w *watch) reportContact() {
 // wants that, so a node gives each client its time to come. Until then the watch polls by datagram, and passes on what it finds.
 // Heard is when it was last in touch.
 func (w *watch) connect(ctx context.Context, heard *time.Duration) error {
-	for !w.pool.IsConnected() {
+	for longest := minPoll; !w.pool.IsConnected(); longest = min(maxPoll, w.heartbeat) {
 		wait, err := w.pool.SlotToConnect(ctx, max(w.within(*heard, contactTimeout), minPoll))
 		if err == nil && wait == 0 {
 			err = w.pool.Connect(ctx, max(w.within(*heard, contactTimeout), minPoll))
@@ -185,11 +185,12 @@ func (w *watch) connect(ctx context.Context, heard *time.Duration) error {
 		if err != nil {
 			return err
 		}
-		if !host.Sleep(ctx, w.rt, min(wait, host.Jitter(min(max(wait/4, minPoll), maxPoll, w.heartbeat)))) {
+		if !host.Sleep(ctx, w.rt, min(wait, host.Jitter(min(max(wait/4, minPoll), longest)))) {
 			return context.Cause(ctx)
 		}
 		if *heard = w.rt.Elapsed(); wait > minPoll/2 {
-			if err := w.makeContact(ctx, w.within(*heard, contactTimeout)); err != nil {
+			agent := w.pool.NameAgent(new(pb.Watch), min(maxPoll, w.heartbeat))
+			if err := w.makeContact(ctx, w.within(*heard, contactTimeout), agent); err != nil {
 				return err
 			}
 		}
@@ -250,9 +251,9 @@ func (w *watch) readWhileInTouch(ctx context.Context, read *pb.Read, by reader) 
 }
 
 // makeContact reads the head. So it fetches the keys, and checks the shard against what this client has proof of.
-func (w *watch) makeContact(ctx context.Context, limit time.Duration) error {
-	poll := &pb.Read{StandsFor: w.pool.NameAgent(new(pb.Watch), min(maxPoll, w.heartbeat))}
-	p, err := w.readWithin(ctx, max(limit, 0), poll, w.read)
+// Only a poll stands for an agent's watch, since a node can't tell when an agent that polls has been switched off.
+func (w *watch) makeContact(ctx context.Context, limit time.Duration, standsFor *pb.Watch) error {
+	p, err := w.readWithin(ctx, max(limit, 0), &pb.Read{StandsFor: standsFor}, w.read)
 	switch w.head = p.head; {
 	case err != nil:
 		return err
