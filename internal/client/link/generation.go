@@ -71,7 +71,7 @@ func (p *Pool) KnowsFloor() bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.keys.predicted && p.grams.path.stage == working && p.rt.Elapsed() < p.keys.informedAt+predictFor
+	return p.grams != nil && p.grams.path.stage == working && p.rt.Elapsed() < p.grams.floorHolds
 }
 
 // CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have
