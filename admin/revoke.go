@@ -70,16 +70,19 @@ var ErrNotRevocable = errors.New("can't be revoked")
 // One that is silent may be down, or cut off and still serving. Repeat the call once it answers.
 var ErrNotEverywhere = errors.New("the revocation is made, and spreads by itself, but whether it is in force everywhere is unknown")
 
+// ErrMayBeRevoked means that a call has ended while its revocations were on their way to the access log. Repeat it.
+var ErrMayBeRevoked = errors.New("whether the revocation is made is unknown")
+
 // RevokeNamesakes is Revoke for clients that were given the name of the first admin or of a machine. Those are not shut out.
 func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 	if err := c.revokeInLog(ctx, names); err != nil {
 		return err
 	}
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.awaitRevocations(ctx, m)
 	}
-	if err := c.awaitRevocations(ctx, m); err != nil {
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotEverywhere, err)
 	}
 	return c.recorded(ctx, nil)
@@ -99,6 +102,9 @@ func (c *Client) revokeInLog(ctx context.Context, names []string) error {
 			}
 		}
 	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", ErrMayBeRevoked, err)
+	}
 	return err
 }
 

@@ -51,7 +51,7 @@ func (c errorCode) Errorf(format string, args ...any) error {
 
 // CodeOf classifies the error with which a command has ended. Signal is what has interrupted it, or nil.
 func CodeOf(err, signal error) errorCode {
-	if errors.Is(err, admin.ErrNotRecorded) || errors.Is(err, admin.ErrNotEverywhere) {
+	if errors.Is(err, admin.ErrNotRecorded) || errors.Is(err, admin.ErrNotEverywhere) || errors.Is(err, admin.ErrMayBeRevoked) {
 		return CodeUnknown
 	}
 	if coded, ok := errors.AsType[codedError](err); ok {

@@ -213,3 +213,29 @@ func TestLateCopyOfARevocationUndoesNoLaterOne(t *testing.T) {
 	must.Equal(t, c.send(between, c.a, readRequest()).wait().Status, pb.Reply_DENIED)
 	must.Equal(t, c.send(latest, c.a, readRequest()).wait().Status, pb.Reply_OK)
 }
+
+// Whichever reply is the first to be lost, a revocation that may have been made is not reported as a plain failure.
+func TestARevocationWhoseReplyIsLostIsUnknown(t *testing.T) {
+	made := 0
+	for delay := time.Duration(0); ; delay += time.Millisecond / 2 {
+		c := newCluster(t, withGateway)
+		officer := c.officer()
+		revoking := officer.revoke(applianceID.Name)
+		c.RunFor(delay)
+		officer.holdReplies()
+		c.OnConnect = func(pipe *machine.Pipe) {
+			if pipe.From == officer.process {
+				pipe.Back.Hold()
+			}
+		}
+		_, err := revoking.wait()
+		if err == nil {
+			break
+		}
+		if c.send(applianceID, c.a, readRequest()).wait().GetStatus() == pb.Reply_DENIED {
+			made++
+			must.Equal(t, errors.Is(err, admin.ErrNotEverywhere) || errors.Is(err, admin.ErrMayBeRevoked), true)
+		}
+	}
+	must.Equal(t, made > 1, true)
+}
