@@ -117,6 +117,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [restored-date-is-taken-once](bugs/restored-date-is-taken-once.md): A restored cluster takes its date at its first start, and no longer at its first write.
 - [returned-log-loses-last-copy](bugs/returned-log-loses-last-copy.md): A node deleted the last copy of contents from a log that was put back.
 - [revert-never-ends-over-damage](bugs/revert-never-ends-over-damage.md): A revert over damaged contents asked to be run again, for ever.
+- [interrupted-revoke-exits-as-failed](bugs/interrupted-revoke-exits-as-failed.md): An interrupted `revoke` exited as a plain failure, though the name was revoked.
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [rollout-from-misreads-dotdot](bugs/rollout-from-misreads-dotdot.md): With `..` after a link, a rollout committed another directory's files.
 - [root-shard-list-takes-register](bugs/root-shard-list-takes-register.md): Root's `shard list` took `ca.register/` from the profile's owner.
