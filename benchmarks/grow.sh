@@ -48,7 +48,7 @@ report before
 
 start=$(($(date +%s) + ${SETUP_S:-10}))
 load --rate "$rate" --start "$(date --utc --date "@$start" +%FT%TZ)" --duration "${window}s" &
-running=$!
+measuring=$!
 while (($(date +%s) < start)); do sleep 0.02; done
 for n in $(seq 4 $((3 + ${ADD:-6}))); do
 	"$ledgerlock" node add >/dev/null
@@ -56,7 +56,7 @@ for n in $(seq 4 $((3 + ${ADD:-6}))); do
 done
 "$ledgerlock" shard list --wait --timeout 10m >&2
 report "balanced after $(($(date +%s) - start)) s"
-wait "$running"
+wait "$measuring"
 report "at the end of the load"
 sleep "${SETTLE_S:-10}"
 report after
