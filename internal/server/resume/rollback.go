@@ -200,6 +200,7 @@ func (v *survey) restoredHosts(p *pb.ResumePlan) (found []string) {
 	}
 	for i, s := range v.sets {
 		var beside []string
+		hosts := map[string]bool{}
 		var empty, budget uint32
 		for _, a := range p.Anchors {
 			if !a.NeedsWord || int(a.Set) != i {
@@ -211,9 +212,10 @@ func (v *survey) restoredHosts(p *pb.ResumePlan) (found []string) {
 				empty++
 			} else if slices.ContainsFunc(p.RestoredNodes, isBeside) {
 				beside = append(beside, a.Name)
+				hosts[pb.HostIn(v.Anchor(a.Name).Address)] = true
 			}
 		}
-		if len(beside) > 0 && uint32(len(beside))+empty > budget {
+		if len(beside) > 0 && uint32(len(hosts))+empty > budget {
 			found = append(found, fmt.Sprintf("the node on each host of %s is behind, so those hosts may have been put back whole, which is more than this set can make up for. "+
 				"If only the nodes' disks were put back or lost, add --anchors-not-restored. Otherwise return the newer disks, or leave those anchors out with --without",
 				strings.Join(beside, ", ")))
