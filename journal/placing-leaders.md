@@ -112,6 +112,7 @@ Only a leader knows its followers' progress, and the node that stops may be the 
 
 A datagram has no connection whose end would tell its client. In the simulator, which loses half of ICMP's refusals, a stop cost calls 200 to 400 ms. So the node now goes on serving, with a mark in each reply, until no such call has come for 100 ms.
 It then turns new calls away, and lets those end that it has forwarded. A client that was quiet throughout still depends on ICMP, and without that its next call takes 400 ms.
+That wait was at first ten election time-outs. With a time-out of 3 s and a paused peer, a stop then took 40 s, and systemd would have killed it at 30. It is now 3 s at most, and the unit allows 60.
 
 ## Failures under load
 

@@ -13,7 +13,7 @@ import (
 // It does not wait for a node that is down, or for a group that has no leader, since staying would not help those.
 
 const (
-	// maxPeerWait leaves the clients their time to move, within the 30 s that the service's unit allows for a stop.
+	// maxPeerWait leaves the clients their time to move, within what the service's unit allows for a stop.
 	maxPeerWait = 10 * time.Second
 	// entriesUnderWay is how many entries a peer may lack, and still count as caught up.
 	entriesUnderWay = 16

@@ -2,7 +2,8 @@ package node
 
 import "github.com/ledgerlock/ledgerlock/internal/shared/pb"
 
-// withdraw takes the node out of service for a planned stop. Together its steps take under 30 s, which the service's unit allows.
+// withdraw takes the node out of service for a planned stop. Together its steps take up to 28 s and a few election time-outs.
+// The service's unit allows 60 s.
 func (n *node) withdraw() {
 	n.cluster.AwaitPeers(n.router.HasLeader)
 	n.hosting.Retire()
