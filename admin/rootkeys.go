@@ -16,7 +16,8 @@ type RootKeyStatus struct {
 	InUse string `json:"in_use"`
 	// Settled means that no node needs any other key, even to restart.
 	Settled bool `json:"settled"`
-	// Purged means that it is settled, and that no node's data directory holds a key that is wrapped under any other.
+	// Purged means that it is settled, and that every node has purged its data directory of keys that are wrapped under any other.
+	// A purge misses keys that reach a node's log later, and never commit: see docs/known-issues.md.
 	Purged bool           `json:"purged"`
 	Nodes  []NodeRootKeys `json:"nodes"`
 }
@@ -26,7 +27,7 @@ type NodeRootKeys struct {
 	Name    string   `json:"name"`
 	Keys    []string `json:"keys"`
 	Problem string   `json:"problem,omitempty"` // Problem says why the node's keys are not settled.
-	// OldWraps says why the node's data directory may hold keys under an earlier root key. It is empty if that holds none.
+	// OldWraps says why the node's data directory may hold keys under an earlier root key. It is empty once that is purged.
 	OldWraps string `json:"old_wraps,omitempty"`
 	// OldWrapsStay means that the node won't remove those by itself.
 	OldWrapsStay bool `json:"old_wraps_stay,omitempty"`

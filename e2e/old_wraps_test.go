@@ -16,7 +16,7 @@ func TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp(t *testing.T) {
 	old := must(folder.ParseRootKeys(read(filepath.Join(c.Path("node-1"), folder.RootKeysFile))))
 	c.admin().put("object", "v1")
 	c.resize(ok, "keys", "root", "use", c.giveRootKey("node-1"))
-	c.admin().run(ok, "keys", "root", "status").says("No node's files hold a key under an older one")
+	c.admin().run(ok, "keys", "root", "status").says("Every node has purged its files")
 	check(t, c.Kill("node-1"))
 	size, opens := len(old.NewWrapped(0)), false
 	check(t, filepath.WalkDir(c.DataDir("node-1"), func(path string, entry fs.DirEntry, err error) error {

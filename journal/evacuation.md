@@ -65,5 +65,5 @@ Without that, with sets of bits for each chunk, and with its deletions in order,
 
 - Upkeep shares the background's time with a check, so `status --strict` takes longer meanwhile.
 - A parent keeps its child's records, which are an eighth of the standard load's bytes.
-- A late entry with old keys counts only once it is applied. One that a follower logs after its barrier, and that never commits, stays until the next purge.
+- A late entry with old keys counts only once it is applied. One that a follower logs after its barrier, and that never commits, [stays until the next purge](bugs/purge-misses-uncommitted-keys.md).
 - Contents that no replica can read keep their segment, so that node is never purged. The status says so.

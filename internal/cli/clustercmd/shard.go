@@ -36,7 +36,8 @@ func shardListCommand() *cobra.Command {
 			}
 			if m.Version == version {
 				if full := r.resizer.LackRoom(r.Ctx, m); full != nil {
-					return false, fmt.Errorf("the cluster is not balanced, and stays so until there is more disk space on %s: the next move or split has no room for its copy", strings.Join(full, ", "))
+					return false, fmt.Errorf("the cluster is not balanced, since the next move or split has no room for its copy on %s. "+
+						"The space of earlier moves and splits comes back in the background, so run this again before you make more", strings.Join(full, ", "))
 				}
 			}
 			version, lookAt = m.Version, time.Now().Add(lookEvery)

@@ -122,7 +122,7 @@ Last, it waits while the nodes remove every key that is under the old one from t
 				return fmt.Errorf("the root key is in use, but keys that the old one has wrapped still are too, until you run this again: %w", err)
 			}
 			if status, err = awaitPurge(cmd, c); err != nil {
-				return fmt.Errorf("the root key is in use, and `keys root status` says when no disk has keys under the old one: %w", err)
+				return fmt.Errorf("the root key is in use, and `keys root status` says when the nodes have purged the keys under the old one: %w", err)
 			}
 			text := describeRoot(id, true) + "\n" + describePurge(status)
 			if len(issuer.Earlier) > 0 {
@@ -173,7 +173,7 @@ func awaitPurge(cmd *cobra.Command, c *cli.Invocation) (*admin.RootKeyStatus, er
 
 func describePurge(s *admin.RootKeyStatus) string {
 	if s.Purged {
-		return "No node's files hold a key under an older one. Blocks that their disks have freed still may."
+		return "Every node has purged its files of keys under an older one. Blocks that their disks have freed may still hold some."
 	}
 	text := "Files may still hold keys under an older one."
 	for _, n := range s.Nodes {

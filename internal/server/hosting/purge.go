@@ -21,7 +21,8 @@ import (
 // After a change of the root key, a node's files still hold keys that are wrapped under the old one. So the node purges them:
 //
 //  1. It waits until every replica's store has all of its keys under the new root key, and has passed each entry with any other.
-//  2. It records the log's newest segment as the barrier. No later one has such an entry. Meeting another ends that record.
+//  2. It records the log's newest segment as the barrier. No later one has such an entry. Applying another ends that record.
+//     One that is logged later and never commits is missed (journal/bugs/purge-misses-uncommitted-keys.md).
 //  3. The log condemns the segments up to the barrier, so the stores evacuate them. Each store also purges its values (store/purge.go).
 //
 // The status says that no old wraps are left only once a listing of the directories has shown no such segment, no seed, and no store but those.
@@ -118,7 +119,7 @@ func (h *Host) reviewPurge(sole shard.SoleRoot) *finding {
 	case unpurged > 0:
 		return left("it has yet to compact the keys of %d of its stores", unpurged)
 	}
-	h.Logger.Info("no file holds a key under an earlier root key")
+	h.Logger.Info("purged its files of keys under earlier root keys")
 	return &finding{new(pb.OldWraps), b}
 }
 

@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -240,4 +242,24 @@ func TestAParentKeepsItsChildsContentsUntilThatIsWhole(t *testing.T) {
 	c.RunFor(time.Minute)
 	must.Equal(t, c.a.segmentBytes() < before/2, true)
 	c.hasObjects(objects)
+}
+
+func TestLateKeysThatNeverCommitArePurgedToo(t *testing.T) {
+	c := newCluster(t)
+	c.giveRoots(c.nodes, oldRoot, newRoot)
+	must.Do(c.useRoot(newRoot))
+	must.Equal(t, c.purges() && !c.a.hasOldWraps(), true)
+	late := control.Rotation(nil, seal.RootKeys{oldRoot}, false).Rotate.To
+	c.awaitLeader(c.a)
+	heal := c.a.part(c.b, c.c)
+	c.send(c.b.identity, c.a, &pb.Request{Shard: 1, Call: &pb.Request_InstallKeys{InstallKeys: late}})
+	c.awaitLeader(c.b, c.c)
+	must.Equal(t, c.a.hasOldWraps(), true)
+	heal()
+	c.RunFor(10 * time.Second)
+	var broken error
+	if c.purges() && c.a.hasOldWraps() {
+		broken = errors.New("the status says that every node is purged, and the log of a has keys under the old root key")
+	}
+	known.Issue(t, "purge-misses-uncommitted-keys", broken)
 }
