@@ -45,6 +45,7 @@ type datagrams struct {
 	largeUntil time.Duration // Until then contents are taken to be too large.
 	floorHolds time.Duration // A caller has had a reply, whose floor for IDs counts until then.
 	heardAt    time.Duration
+	refusals   int   // So many tickets have been refused since then.
 	trouble    error // This is the latest sign of trouble, for the error of a call that runs out of time.
 }
 
@@ -303,7 +304,7 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 		return
 	}
 	w := g.callWith(tag)
-	g.heardAt = now
+	g.heardAt, g.refusals = now, 0
 	switch {
 	case w == nil && tag != f.tag: // This answers a call that has ended.
 		if g.ended.tag = 0; f == g.own {
@@ -320,6 +321,7 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 	case reply.NeedsSize != 0:
 		p.enlarge(w, int(reply.NeedsSize), now)
 	case reply.Status == pb.Reply_DENIED: // A new connection may show a newer certificate, or lead to a renewal.
+		p.forgetPredictedKeys() // The next write asks first, so that a denial leaves it in no doubt.
 		p.sendOverTLS(w)
 	default:
 		p.settleDatagram(f, w, reply, now)

@@ -204,8 +204,12 @@ func (p *Pool) noteUnknownKey(f *flow) {
 	g := p.grams
 	if p.noteRefusal(f); g.path.stage == unproven || f != g.own && g.path.unanswered >= 2 {
 		now := p.rt.Elapsed()
-		g.renewAt = min(g.renewAt, g.date(now).UnixMilli())
-		g.askAt = min(g.askAt, g.askedAt+time.Second)
+		if date := g.date(now).UnixMilli(); date < g.renewAt {
+			g.renewAt, g.refusals = date, g.refusals+1
+		}
+		if g.askAt = min(g.askAt, g.askedAt+time.Second); g.refusals > 1 { // Each ticket is also a write to the disk.
+			g.askAt = g.askedAt + min(time.Second<<min(g.refusals-1, 12), maxProofGap)
+		}
 		p.fallBack(now)
 		p.wakeTender()
 	}
