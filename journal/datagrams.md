@@ -50,6 +50,23 @@ A filter belongs to 10 s of request dates, not of arrival times. A replay has it
 | 64 KiB for the first 2,048 nonces, and then 8 MiB | One in 2,244 |
 | A secret key picks the bits, and a name may add 131,072 | A review found that one stolen appliance, even a revoked one, could fill a filter and so stop everyone's datagrams. A key alone does not help, since random nonces fill it too. |
 
+## The review against RFC 8915 and RFC 8085
+
+A review of both sides found two faults, both in the client. Neither could give a wrong verdict.
+
+| Subject | Finding |
+|---|---|
+| Verdicts | Only a verified proof closes a call. A write counts as sent before its first copy leaves, so any other end is `Unknown`. A replayed `Open` names the fence that it replaces, and so can't take it twice. |
+| Keys and nonces | Each ticket and direction has its own key. With 88 random bits, the chance of a repeated nonce passes 2^-32 only after 380 million messages under one ticket. A saved ticket has no counter, so copies of it are safe. |
+| Replies | One counts only under the random tag of a call or probe that is under way. The exception is `queue_ended`, whose replay only opens a gate. Amplification is bounded for each call, also when its source changes. |
+| ICMP errors | One only brings a probe forward. The client moves on an authentic pong, and falls back on an answer over TLS. |
+| Refusals | RFC 8915 ties one to a request, and ours names only the ticket. So whoever sees a datagram can send its client to TLS. **Fixed:** constant refusals made an idle client fetch and save a ticket each second, 32 in 30 s. The wait now doubles. |
+| Revocations | **Fixed:** a revoked client went on predicting its keys for 10 s. All its writes in that time were sent, and ended as `Unknown`, where a connected client's are errors. Now only the first does. |
+| Congestion | A client has at most four calls under way, doubles its time-outs up to 4 s, and sends no copy while a probe is unanswered. It has no congestion window. A lost part costs a whole new copy. |
+
+**Loss that lets probes through never causes a fallback.** In the simulator, on a path that dropped the second datagram of each burst, every commit of 1 KiB took 3 to 4.8 s.
+With 15% of datagrams lost each way and a quarter delayed by up to 1.5 s, 9 of 100 commits of up to 5 KB had no verdict within 4 s. TCP was left alone in both tests.
+
 ## Overload
 
 A full socket drops calls where nobody sees it, so the loop empties its socket in every turn. That was not enough.
