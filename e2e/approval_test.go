@@ -189,6 +189,23 @@ func TestApproversSeeTheRealChange(t *testing.T) {
 	unpacked := s.fresh()
 	s.run(ok, "get", "s/2", "--unpack", unpacked, "--trust", s.trust)
 	s.sign(s.propose(unpacked, "--match", "s/2"), "bob").says("the contents stay the same", "made later")
+
+	// A final change can't bar a head that is newer than itself on an appliance that has skipped that head.
+	stale := s.propose(append(from, "--final")...)
+	fourth := s.propose(from...)
+	s.sign(fourth, "ann")
+	s.sign(fourth, "bob")
+	rollOut(fourth)
+	s.approve(failed, "sign", stale, "--key", key).says("final, but older than a head")
+
+	// What many objects have in common is shown once, so it does not bury what only one of them gets.
+	out.write("s/1/common", "for all\n")
+	out.write("s/2/common", "for all\n")
+	out.write("s/2/main", "a\nb\nodd\n")
+	s.sign(s.propose(from...), "ann").says("+for all\nchange s/2\nfile common: added, with mode 0644, as in s/1\nfile main: changed", "+odd")
+
+	out.write("nothing", "")
+	s.sign(s.propose(out.dir+"/nothing", "--allow-empty", "--match", "s/3"), "bob").says("create s/3\nthe file is empty")
 }
 
 func TestAnApprovedEditOfABundleCostsLittleEvenAfterARestart(t *testing.T) {

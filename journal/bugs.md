@@ -134,6 +134,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [agent-copies-contents-to-its-state](bugs/agent-copies-contents-to-its-state.md): The agent copied the file's contents to its state directory, which may be less well protected.
 - [agent-dotdot-keeps-another-file](bugs/agent-dotdot-keeps-another-file.md): With `..` after a link, the agent kept another file, and reported it as applied.
+- [agent-final-change-with-old-date-is-reverted](bugs/agent-final-change-with-old-date-is-reverted.md): A final change could be reverted if its date was not the latest.
 - [agent-forgets-record-after-link-change](bugs/agent-forgets-record-after-link-change.md): After a link on its path changed, the agent lost its record and its lock.
 - [agent-goes-back-past-applied-version](bugs/agent-goes-back-past-applied-version.md): A version that failed soon after another took the agent back by two.
 - [agent-hook-loops-on-moved-file](bugs/agent-hook-loops-on-moved-file.md): A hook that moved its file aside and back ran for ever.
@@ -210,6 +211,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [agent-installs-lost-version](bugs/agent-installs-lost-version.md): The agent installed a version that it had just reported as lost.
 - [agent-report-stays-lost](bugs/agent-report-stays-lost.md): A running agent never repeated a report that a loss took.
 - [another-names-report-counts](bugs/another-names-report-counts.md): A report that another name wrote was shown as the appliance's own.
+- [approval-review-calls-empty-file-unchanged](bugs/approval-review-calls-empty-file-unchanged.md): A review said that a change which empties a file left it the same.
 - [canary-run-sets-the-plans-waves](bugs/canary-run-sets-the-plans-waves.md): The waves of a run of canaries became the plan's.
 - [changed-object-counts-as-unchanged](bugs/changed-object-counts-as-unchanged.md): An object that had changed since the plan counted as unchanged.
 - [chosen-canaries-skip-the-gate](bugs/chosen-canaries-skip-the-gate.md): Waves went on to the whole fleet after chosen canaries had all gone down.

@@ -117,6 +117,8 @@ func (f *signFlags) review(cmd *cobra.Command, p *proposal.Proposal, token strin
 	}
 	if diffs.flush(); err != nil {
 		return err
+	} else if s.Final && (approval.Rank{Policy: p.Policy.Number, Date: s.Date.UnixMilli()}).Below(f.newest) {
+		return cli.CodeInvalid.Errorf("the change is final, but older than a head that was approved %s, so it could not bar that everywhere: make it again", f.newest)
 	}
 	lines := []string{fmt.Sprintf("This is a change for %s, dated %s, under policy %d. It has %s.", reachOf(s), cli.Date(s.Date), p.Policy.Number, progressOf(p))}
 	add := func(applies bool, format string, args ...any) {

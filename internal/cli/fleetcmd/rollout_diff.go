@@ -47,6 +47,7 @@ type diffPrinter struct {
 
 	bar          *cli.ProgressBar
 	first        map[[sha256.Size]byte]string // This has the first object with each diff.
+	firstWith    map[[sha256.Size]byte]string // This has the first object with each diff of one file.
 	pending      []pendingDiff
 	pendingBytes int
 	printed      int
@@ -59,10 +60,20 @@ type pendingDiff struct {
 	sum    [sha256.Size]byte
 	output []byte
 	unseen []string
+	result objectDiff
+	files  []fileDiff
+}
+
+// fileDiff is where one file's hunks are in its object's diff. The sum covers its heading too.
+type fileDiff struct {
+	start, end int
+	sum        [sha256.Size]byte
 }
 
 func newDiffPrinter(cmd *cobra.Command, asJSON bool, bar *cli.ProgressBar) *diffPrinter {
-	return &diffPrinter{Cmd: cmd, JSON: asJSON, bar: bar, unseen: map[string]bool{}, first: map[[sha256.Size]byte]string{}}
+	return &diffPrinter{
+		Cmd: cmd, JSON: asJSON, bar: bar, unseen: map[string]bool{}, first: map[[sha256.Size]byte]string{}, firstWith: map[[sha256.Size]byte]string{},
+	}
 }
 
 // add takes the next object. Its diff may be printed only by the next flush.
@@ -89,8 +100,11 @@ func (p *diffPrinter) flush() {
 	for _, d := range p.pending {
 		if first, seen := p.first[d.sum]; seen {
 			d.output = p.format(objectDiff{Object: d.object, Creates: d.before == nil, SameAs: first})
-		} else if d.sum != [sha256.Size]byte{} && len(p.first) < rememberedDiffs {
-			p.first[d.sum] = d.object
+		} else {
+			if d.sum != [sha256.Size]byte{} && len(p.first) < rememberedDiffs {
+				p.first[d.sum] = d.object
+			}
+			p.shorten(&d)
 		}
 		for _, path := range d.unseen {
 			if len(p.unseen) < rememberedDiffs {
@@ -103,6 +117,24 @@ func (p *diffPrinter) flush() {
 		cli.Note(p.Cmd, "%v", err)
 	}
 	p.printed, p.pending, p.pendingBytes = p.printed+len(p.pending), nil, 0
+}
+
+// shorten refers back for each file that changes as it does in an earlier object, so what is common does not bury what is not.
+func (p *diffPrinter) shorten(d *pendingDiff) {
+	var text strings.Builder
+	copied := 0
+	for _, f := range d.files {
+		if first, seen := p.firstWith[f.sum]; seen {
+			fmt.Fprintf(&text, "%s, as in %s\n", d.result.Diff[copied:f.start], cli.Quote(first))
+			copied = f.end
+		} else if len(p.firstWith) < rememberedDiffs {
+			p.firstWith[f.sum] = d.object
+		}
+	}
+	if copied > 0 {
+		d.result.Diff = text.String() + d.result.Diff[copied:]
+		d.output = p.format(d.result)
+	}
 }
 
 // format returns the lines for one object.
@@ -143,7 +175,7 @@ func (p *diffPrinter) compare(d *pendingDiff) {
 			result.Approval = c.Describe(c.Check(d.object, next))
 		}
 	}
-	if d.output = p.format(result); result.Diff != "" {
+	if d.result, d.output = result, p.format(result); result.Diff != "" {
 		d.sum = sha256.Sum256([]byte(result.Approval + "\n" + result.Diff))
 	}
 }
@@ -162,6 +194,8 @@ func (d *pendingDiff) describe(old, next envelope.Envelope, showSecrets bool) st
 		fmt.Fprintf(&text, "a single file replaces a bundle of %s\n", cli.Plural(len(old.Files), "file"))
 		addHunks("", nil, next.Payload)
 		return text.String()
+	case d.before == nil && len(next.Payload) == 0:
+		return "the file is empty\n"
 	case next.Files == nil:
 		addHunks("", old.Payload, next.Payload)
 	case old.Files == nil && len(old.Payload) > 0:
@@ -169,6 +203,7 @@ func (d *pendingDiff) describe(old, next envelope.Envelope, showSecrets bool) st
 	}
 	for c := range envelope.Changes(old.Files, next.Files) {
 		was, is := cmp.Or(c.Before, new(envelope.File)), cmp.Or(c.After, new(envelope.File))
+		heading := text.Len()
 		fmt.Fprintf(&text, "file %s: %s", cli.Quote(c.Path), c.Verb())
 		if c.After != nil && was.Mode != is.Mode {
 			fmt.Fprintf(&text, ", with mode %04o", uint32(is.Mode))
@@ -177,8 +212,11 @@ func (d *pendingDiff) describe(old, next envelope.Envelope, showSecrets bool) st
 			text.WriteString(" (secret, so not shown)\n")
 			d.unseen = append(d.unseen, c.Path)
 		} else {
+			start := text.Len()
 			text.WriteByte('\n')
-			addHunks(c.Path, was.Data, is.Data)
+			if addHunks(c.Path, was.Data, is.Data); text.Len() > start+1 {
+				d.files = append(d.files, fileDiff{start, text.Len(), sha256.Sum256([]byte(text.String()[heading:]))})
+			}
 		}
 	}
 	return text.String()

@@ -17,6 +17,8 @@ const (
 	halfSigned  kind = "half signed"  // One approver has signed them, and a key that no policy has.
 	stolen      kind = "stolen"       // Those two keys have signed them, with a date in the far future.
 	final       kind = "final"        // These and the kinds below are fine, and approved.
+	lateFinal   kind = "late final"   // They are final, and have the date of the commit before.
+	staleFinal  kind = "stale final"  // They are final, and have the date of the first commit.
 	newPolicy   kind = "new policy"   // They bring the second policy.
 	sameAgain   kind = "same again"   // The head's contents get a new approval.
 	honestUndo  kind = "undo"         // The version before the head is repeated, as by a revert.
@@ -50,6 +52,8 @@ func (w *world) approve(k kind, e *entry) approval.Grant {
 		e.Contents = sumOf(fine, w.ids)
 	case final, newPolicy:
 		e.Contents = sumOf(fine, w.ids)
+	case lateFinal, staleFinal:
+		e.Contents, g.Final, g.Rank.Date = sumOf(fine, w.ids), true, max(1, map[kind]int64{lateFinal: g.Rank.Date - 1}[k])
 	case sameAgain:
 		e.Contents = w.head().Contents
 	case honestUndo, replayFirst:
@@ -59,6 +63,7 @@ func (w *world) approve(k kind, e *entry) approval.Grant {
 	if is(e.Contents, forged) || is(e.Contents, halfSigned) { // Nobody approves those again.
 		g.Signers = "a x"
 	}
+	g.Payload = e.Contents
 	w.grants[w.ids] = g
 	return g
 }
@@ -70,14 +75,22 @@ func (w *world) checkApproved(e entry, isNew bool) {
 	require(!isNew || g.Signers != "c d" || !w.remembersSecond || w.forgot, "a removed approver counts for nothing")
 	for i, other := range w.grants {
 		require(!other.Final || w.reported[i] != fleet.Applied || !g.Rank.Below(other.Rank) || w.forgot, "nothing earlier follows a final change")
+		if other.Final && w.reported[i] == fleet.Applied && g != other && !w.forgot && slices.Index(w.grants[:], other) == i {
+			first := slices.Index(w.grants[:], g)
+			require(first > i || w.reported[first] != fleet.Applied, "what ran before a final change never returns, whatever its date is")
+		}
 	}
 }
 
 // mayRefuse reports whether a fine version may be refused. A revert of the last change may not, unless that was final.
 func (w *world) mayRefuse(v version) bool {
 	g := w.grants[indexOf(v)]
+	first := slices.Index(w.grants[:], g)
 	var higher []approval.Rank
 	for i, other := range w.grants {
+		if w.proven[i] && other.Final && other != g && (first < i || g.Rank.Date < int64(first)) {
+			return true // It came before a final change, or has the date of one that did.
+		}
 		if w.proven[i] && g.Rank.Below(other.Rank) && !slices.Contains(higher, other.Rank) {
 			if higher = append(higher, other.Rank); other.Final || len(higher) > 1 {
 				return true

@@ -60,6 +60,7 @@ func TestNoLiarGetsPastTheApprovers(t *testing.T) {
 	searchWithin(t, []bounds{
 		{name: "forgeries", faults: faults{commits: 2, crashes: 1}, kinds: []kind{invalid, forged, halfSigned, sameAgain}, applied: 1, roots: true},
 		{name: "replays", faults: faults{commits: 3}, kinds: []kind{fine, final, honestUndo, replayFirst}, applied: 2, roots: true},
+		{name: "final changes with old dates", faults: faults{commits: 3}, kinds: []kind{fine, lateFinal, staleFinal, honestUndo}, applied: 2, roots: true},
 		{name: "removed approvers", faults: faults{commits: 2, crashes: 1}, kinds: []kind{stolen, newPolicy}, applied: 1, roots: true},
 		{name: "a final change and a loss", faults: faults{commits: 2, losses: 1}, kinds: []kind{final, failing, replayFirst}, applied: 1, roots: true},
 		{name: "approvals and the link", faults: faults{commits: 2}, kinds: []kind{final, cutting, forged, honestUndo}, applied: 1, roots: true, confirms: true},

@@ -37,8 +37,10 @@ func (r *record) raiseFloor() {
 	if e := r.lastPassed(); e != nil {
 		replaced = e.Rank
 	}
-	r.Trust = r.Trust.Passing(r.trial().Rank, r.trial().Final, replaced)
-	r.remove(func(e entry) bool { return (e.Status == good || e.Status == lost) && e.Rank.Below(r.Trust.Floor) })
+	r.Trust = r.Trust.Passing(r.trial().Rank, r.trial().Contents, r.trial().Final, replaced)
+	r.remove(func(e entry) bool {
+		return (e.Status == good || e.Status == lost) && r.Trust.IsBarred(e.Rank, e.Contents)
+	})
 }
 
 // repeatsWanted reports whether the candidate has the wanted version's contents, and is to pass as it is once that one has.

@@ -127,18 +127,18 @@ func (c *Checker) Check(object string, e envelope.Envelope) (f Finding) {
 	} else if !ok || !hasPlace {
 		return Finding{Grant: Grant{Flaw: errDamaged.Error()}}
 	}
-	s := c.signaturesOf(first)
+	s, payload := c.signaturesOf(first), proof.Hash(sha256.Sum256(e.Payload))
 	if s.policy != nil {
 		f.Rule = s.policy.RuleFor(object)
 	}
 	switch {
 	case s.err != nil:
 		f.Flaw = s.err.Error()
-	case !s.statement.names(object, e.Payload, at):
+	case !s.statement.names(object, payload, at):
 		f.Flaw = "its approval is for other contents, or for another object"
 	default:
 		f.Signers, f.Rank, f.Final = s.signers, Rank{s.policy.Number, s.statement.Date.UnixMilli()}, s.statement.Final
-		f.Statement, f.Names = s.statement, s.policy.For(object).Names(s.signers)
+		f.Payload, f.Statement, f.Names = payload, s.statement, s.policy.For(object).Names(s.signers)
 	}
 	return f
 }

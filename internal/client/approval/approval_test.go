@@ -152,11 +152,13 @@ func TestARevertNeedsNoSignatureUnlessTheChangeWasFinal(t *testing.T) {
 	offer := func(policy Signed, date int64, final bool) bool {
 		c := sound
 		c.policy, c.carried, c.date, c.final = policy, policy, date, final
+		c.payload = fmt.Sprint(date, final)
+		c.given = c.payload
 		g := grantOf("fleet/1", c.contents())
 		if m = m.Seeing(g.Rule); m.Refusal(g) != "" {
 			return false
 		}
-		m, held = m.Passing(g.Rank, g.Final, held), g.Rank
+		m, held = m.Passing(g.Rank, g.Payload, g.Final, held), g.Rank
 		return true
 	}
 	const future = 1 << 45
@@ -167,6 +169,14 @@ func TestARevertNeedsNoSignatureUnlessTheChangeWasFinal(t *testing.T) {
 		offer(first, future, true), offer(first, 6, false), offer(second, 7, false), offer(second, 8, false), offer(first, future, true),
 	}
 	must.Equal(t, fmt.Sprint(got), "[true true true false true true true true false true true false true true false]")
+
+	// A final change that has the date of the one that it replaces, or an earlier one, bars that too. It can still be gone back to.
+	got = []bool{
+		offer(second, 10, false), offer(second, 10, true), offer(second, 10, false),
+		offer(second, 13, false), offer(second, 12, true), offer(second, 13, false), offer(second, 10, true),
+		offer(second, 14, false), offer(second, 12, true), offer(second, 14, false), offer(second, 15, false), offer(second, 12, true),
+	}
+	must.Equal(t, fmt.Sprint(got), "[true true false true true false false true true true true false]")
 }
 
 // FuzzCheck requires that no change of a sound version's bytes gets other contents, or other terms, past the roots.

@@ -37,6 +37,7 @@ type Grant struct {
 	// Flaw says why no approval speaks of the version. If it is empty, Signers have signed for these contents of this object.
 	Flaw    string
 	Signers Keys
+	Payload proof.Hash
 	Rank    Rank
 	Final   bool
 }
@@ -49,6 +50,8 @@ type Memory struct {
 	// Highest is the highest rank that has passed its trial here, and Floor is the lowest that may be installed.
 	Highest Rank `json:"highest,omitzero"`
 	Floor   Rank `json:"floor,omitzero"`
+	// Spared is the SHA-256 of the final version's payload, if such a version has set the floor. That is allowed though it is below.
+	Spared proof.Hash `json:"spared,omitzero"`
 }
 
 // Seeing takes note of a policy.
@@ -57,6 +60,11 @@ func (m Memory) Seeing(r Rule) Memory {
 		m.Rule = r
 	}
 	return m
+}
+
+// IsBarred reports whether the floor keeps a payload of some rank out.
+func (m Memory) IsBarred(rank Rank, payload proof.Hash) bool {
+	return rank.Below(m.Floor) && (m.Spared.IsZero() || payload != m.Spared)
 }
 
 // Refusal says why a version, whose policy has been seen, may not be installed. It is empty if it may.
@@ -68,7 +76,7 @@ func (m Memory) Refusal(g Grant) string {
 		return fmt.Sprintf("policy %d names no approvers for the object", m.Rule.Policy)
 	case signed < m.Rule.Need:
 		return fmt.Sprintf("it has %d of the %d signatures that it needs from the approvers of policy %d", signed, m.Rule.Need, m.Rule.Policy)
-	case g.Rank.Below(m.Floor):
+	case m.IsBarred(g.Rank, g.Payload):
 		return fmt.Sprintf("its approval is of %s, and this appliance takes none from before %s: approve these contents again", g.Rank, m.Floor)
 	}
 	return ""
@@ -76,15 +84,17 @@ func (m Memory) Refusal(g Grant) string {
 
 // Passing takes note that a version has passed its trial, in the place of one of some rank. The floor rises only to that one,
 // so a revert needs no new signature. It does not rise for a version that fails, so going back is always allowed.
-func (m Memory) Passing(passed Rank, final bool, replaced Rank) Memory {
+//
+// Whoever makes a change chooses its date, so a final one may rank below what it replaces. It raises the floor past all that has passed.
+func (m Memory) Passing(passed Rank, payload proof.Hash, final bool, replaced Rank) Memory {
 	if m.Highest.Below(passed) {
 		m.Highest = passed
-		if m.Floor.Below(replaced) {
-			m.Floor = replaced
+		if !replaced.Below(m.Floor) {
+			m.Floor, m.Spared = replaced, proof.Hash{}
 		}
 	}
-	if final && m.Floor.Below(passed) {
-		m.Floor = passed
+	if final && !passed.Below(m.Floor) {
+		m.Floor, m.Spared = Rank{m.Highest.Policy, m.Highest.Date + 1}, payload
 	}
 	return m
 }

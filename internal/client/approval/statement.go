@@ -106,7 +106,10 @@ type Salt [16]byte
 
 // Leaf is the hash by which a tree gives an object a payload.
 func Leaf(salt Salt, object string, payload []byte) tlog.Hash {
-	sum := sha256.Sum256(payload)
+	return leafOf(salt, object, sha256.Sum256(payload))
+}
+
+func leafOf(salt Salt, object string, sum proof.Hash) tlog.Hash {
 	return tlog.RecordHash(append(append(append(make([]byte, 0, 128), salt[:]...), sum[:]...), object...))
 }
 
@@ -153,10 +156,10 @@ type Place struct {
 	Path  tlog.RecordProof
 }
 
-// names reports whether the statement gives an object a payload.
-func (s *Statement) names(object string, payload []byte, at Place) bool {
+// names reports whether the statement gives an object the payload with some SHA-256.
+func (s *Statement) names(object string, payload proof.Hash, at Place) bool {
 	if s.Objects == 0 {
-		return s.Covers(object) && sha256.Sum256(payload) == s.Sum
+		return s.Covers(object) && payload == s.Sum
 	}
-	return s.Covers(object) && tlog.CheckRecord(at.Path, s.Objects, tlog.Hash(s.Sum), at.Index, Leaf(at.Salt, object, payload)) == nil
+	return s.Covers(object) && tlog.CheckRecord(at.Path, s.Objects, tlog.Hash(s.Sum), at.Index, leafOf(at.Salt, object, payload)) == nil
 }
