@@ -190,3 +190,27 @@ func TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced(t *testing.T) {
 	absent.run(failed, "get", "fleet/a3/config").says("no version")
 	revokedSnapshot.run(failed, "renew", "--self").says("revoked")
 }
+
+func TestAJoinedApplianceReturnsWhileTheCAIsReplacedASecondTime(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	ended := admin.makesToken().joins("a0")
+	admin.run(ok, "keys", "ca", "rotate")
+	admin.run(ok, "keys", "ca", "retire", "--force")
+
+	token := admin.makesToken("--uses", "3")
+	moved, kept, keptTwice := token.joins("a1"), token.joins("a2"), token.joins("a3")
+	snapshot := newShell(t, file(t, read(moved.profile)))
+	admin.run(ok, "keys", "ca", "rotate")
+	moved.run(ok, "renew", "--self")
+	admin.run(ok, "keys", "ca", "retire", "--keep-joined")
+
+	admin.run(ok, "keys", "ca", "rotate")
+	for _, appliance := range []shell{snapshot, kept} {
+		appliance.run(ok, "renew", "--self")
+	}
+	ended.run(failed, "renew", "--self").says("not listed")
+	admin.run(ok, "keys", "ca", "retire", "--keep-joined").says("a3")
+	keptTwice.run(ok, "renew", "--self")
+	ended.run(failed, "renew", "--self").says("not listed")
+}

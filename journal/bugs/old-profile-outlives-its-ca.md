@@ -28,13 +28,15 @@ Three cases were left, and end by one rule: a listed key returns unless it was m
 - An enrolled key may have been replaced because it leaked. So `renew` now adds to the new CA's list that it has certified that very key, and starts the online issuer if there is none. A client that may not renew gets the new CA with the expiry that it had.
 - A CA's certificate keeps the endorsements of its predecessors, so a snapshot from before two replacements returns too.
 
+Independent testing then found two lock-outs in a second replacement. A joined snapshot from before the first was refused until the second had ended, though its key was listed and the former CA still served. And the second list lacked each key that `--keep-joined` had kept and that had yet to connect, so it never returned. Both return now.
+
 Keeping the admin's renewed certificates for the nodes to hand out would need no issuer, but would add about 500 bytes to the access log for each name, where the fact adds 16.
 
 If the old `ca.key` was lost, nothing that the client can check tells the new CA from an impostor, so it needs a new profile.
 
 ## Test
 
-`e2e.TestAnEnrolledApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced`, `e2e.TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced` and `issuer.TestOnlyTheFormerCAsListedClientsRenewAndOnlyThoseThatJoinedLeaveIt`.
+`e2e.TestAnEnrolledApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced`, `e2e.TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced`, `e2e.TestAJoinedApplianceReturnsWhileTheCAIsReplacedASecondTime` and `issuer.TestOnlyTheFormerCAsListedClientsRenewAndOnlyThoseThatJoinedLeaveIt`.
 
 ## Cost
 

@@ -75,6 +75,7 @@ type clientList struct {
 
 // list comes after the last add.
 func (c *clientCensus) list(now time.Time) (l clientList) {
+	c.addKept(c.table)
 	joined := map[string][]enrolment.Issued{}
 	for _, j := range c.joined() {
 		joined[j.Name] = append(joined[j.Name], j.Issued)

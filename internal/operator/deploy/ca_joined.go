@@ -24,6 +24,8 @@ type onlineClients struct {
 	// consents has what each join with those tokens has recorded. A name has several only if some are forged, or it has joined again after a restore.
 	consents map[joiner][][]byte
 	claims   []claim
+	// earlier has the keys that joined with those tokens under other CAs.
+	earlier []claim
 	// recorded has all the keys of each name, with their terms. Any of them may be in use.
 	recorded map[string][]claim
 }
@@ -77,6 +79,9 @@ func (o *onlineClients) add(change *pb.AccessChange) {
 				o.consents[who] = append(o.consents[who], c.Consents[i])
 			}
 			if !slices.Equal(c.Ca, o.ca) {
+				if who.token != nil {
+					o.earlier = append(o.earlier, claim{who, c.Terms, key})
+				}
 				continue
 			}
 			if o.recorded[name] = append(o.recorded[name], claim{who, c.Terms, key}); who.token != nil {
@@ -84,6 +89,21 @@ func (o *onlineClients) add(change *pb.AccessChange) {
 			}
 		}
 	}
+}
+
+// addKept comes after the last add. The joined keys that this CA has kept from its predecessor are its clients, though they have yet to connect.
+func (o *onlineClients) addKept(table *register.Table) {
+	lists := func(key pki.ClientKey) bool {
+		listed, _ := table.FormerClient(o.ca, key)
+		return listed
+	}
+	if !lists(pki.AllJoined) {
+		return
+	}
+	for _, c := range slices.DeleteFunc(o.earlier, func(c claim) bool { return len(o.recorded[c.name]) > 0 || !lists(c.key) }) {
+		o.claims, o.recorded[c.name] = append(o.claims, c), append(o.recorded[c.name], c)
+	}
+	o.earlier = nil
 }
 
 // provenJoin is a key, with the token that has signed for it.

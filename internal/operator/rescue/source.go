@@ -55,7 +55,7 @@ func (p Pass) meter(step string) func(done, total int64) {
 	began := p.Runtime.Elapsed()
 	return func(done, total int64) {
 		text := fmt.Sprintf("%s: %d of %d MiB", step, min(done, total)>>20, total>>20)
-		if 0 < done && done < total {
+		if total/100 < done && done < total { // The first few bytes say nothing of the pace.
 			left := (p.Runtime.Elapsed() - began).Seconds() * float64(total-done) / float64(done)
 			text += fmt.Sprintf(", about %s left", time.Duration(left+1)*time.Second)
 		}

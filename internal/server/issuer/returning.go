@@ -37,7 +37,7 @@ func (f *facts) lists(key pki.ClientKey) bool {
 }
 
 // joinedMayReturn reports whether a key has joined, and the old CA's retirement has not ended it. That is so if the key has the new CA
-// already, if the admin has kept the joined keys, or if a restore has given the nodes new certificates before that retirement.
+// already, if the admin has kept the joined keys, or if that retirement is yet to come, which the nodes of a restored cluster don't show.
 func (f *facts) joinedMayReturn(old held) bool {
 	ca := f.own.CA.Key()
 	grant, _ := f.Grant(old.ca, pki.ClientKeyFor(old.public, old.Identity))
@@ -45,5 +45,6 @@ func (f *facts) joinedMayReturn(old held) bool {
 		_, found := f.Grant(ca, pki.ClientKeyFor(old.public, old.WithRights(rights)))
 		return found
 	})
-	return grant.Token != "" && old.Online != nil && (hasMoved || f.lists(pki.AllJoined) || f.RestoredBeforeRetiring(ca))
+	unretired := f.own.ServesFormer() || f.RestoredBeforeRetiring(ca)
+	return grant.Token != "" && old.Online != nil && (hasMoved || f.lists(pki.AllJoined) || unretired)
 }
