@@ -37,6 +37,7 @@ type Call struct {
 	lastConn    *conn // This had the last try.
 	unsent      bool  // It is in the queue of conn.
 	copies      int   // This many are owed a reply.
+	taken       int   // By datagram, this many had been sent when the node last said that it was serving the call.
 	sentAt      time.Duration
 	resendAfter time.Duration // This counts from sentAt.
 	due         time.Duration // The owner has been asked to advance the call by then.

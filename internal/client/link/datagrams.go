@@ -91,6 +91,7 @@ func (p *Pool) isBusy(now time.Duration) bool {
 func (p *Pool) oweDatagram(w *Call, now time.Duration) {
 	g := p.grams
 	w.byDatagram, w.tag, w.copies, w.sentAt, w.resendAt, w.lastConn = true, newTag(), 0, now, now, nil
+	w.taken = 0
 	g.pending = append(g.pending, w)
 	if g.path.sent(now); g.path.stage == working {
 		p.sendCopy(w, now)
@@ -121,7 +122,7 @@ func (p *Pool) reviewDatagram(ctx context.Context, w *Call, now time.Duration) (
 	case !g.path.mayResend():
 	case now < w.resendAt:
 		wait = min(wait, w.resendAt-now)
-	case w.copies >= maxCopies:
+	case w.copies-w.taken >= maxCopies:
 		p.sendOverTLS(w)
 		return 0
 	default:
@@ -247,7 +248,7 @@ func (p *Pool) sendCopy(w *Call, now time.Duration) {
 // resendAll is for calls whose earlier copies are probably lost.
 func (p *Pool) resendAll(now time.Duration) {
 	for _, w := range p.grams.pending {
-		w.copies = min(w.copies, 1)
+		w.copies, w.taken = min(w.copies, 1), 0
 		p.sendCopy(w, now)
 	}
 }
@@ -306,6 +307,10 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 	w := g.callWith(tag)
 	g.heardAt, g.refusals = now, 0
 	switch {
+	case reply.UnderWay:
+		if w != nil {
+			w.taken = w.copies
+		}
 	case w == nil && tag != f.tag: // This answers a call that has ended.
 		if g.ended.tag = 0; f == g.own {
 			p.hearByDatagram(f, tag, reply, now)
@@ -347,7 +352,7 @@ func (p *Pool) enlarge(w *Call, size int, now time.Duration) {
 	if size <= w.padding { // This answers an earlier copy.
 		return
 	}
-	if w.padding = size + max(size/8, 100); w.padding <= maxSealed && w.copies < maxCopies {
+	if w.padding = size + max(size/8, 100); w.padding <= maxSealed && w.copies-w.taken < maxCopies {
 		p.sendCopy(w, now)
 		return
 	}

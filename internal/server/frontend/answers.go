@@ -33,7 +33,7 @@ func (w *wayBack) notePart(d *transport.Datagram, part *datagram.Request) {
 // noteCopy sends a call's reply after its client, if that has a new address.
 func (w *wayBack) noteCopy(d *transport.Datagram, part *datagram.Request) {
 	if d.From != w.to {
-		w.to, w.brought = d.From, 0
+		w.to, w.brought, w.sent = d.From, 0, 0
 	}
 	w.signers = part.Signers
 	w.brought += len(d.Payload)
@@ -41,8 +41,8 @@ func (w *wayBack) noteCopy(d *transport.Datagram, part *datagram.Request) {
 
 func (w *wayBack) allowance() int { return datagram.Amplification*w.brought - w.sent }
 
-// queueEnded calls a client back. Nothing changes it.
-var queueEnded = &pb.Reply{QueueEnded: true}
+// queueEnded calls a client back, and underWay tells it that its call is slow, and not lost. Nothing changes them.
+var queueEnded, underWay = &pb.Reply{QueueEnded: true}, &pb.Reply{UnderWay: true}
 
 // turnAway answers the datagram that has been opened, without a call. Only the first part of a request is answered.
 func (l *loop) turnAway(d *transport.Datagram, reason drop, reply *pb.Reply) {

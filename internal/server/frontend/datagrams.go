@@ -206,6 +206,9 @@ func (l *loop) takePart(d *transport.Datagram, arrived time.Duration) {
 	case r.parts == nil:
 		r.back.noteCopy(d, &p.opened)
 		p.dropped[copyUnderWay].Add(1)
+		if p.opened.Index == 0 {
+			p.send(&r.back, &v.keys, underWay, 0)
+		}
 		return
 	}
 	r.back.notePart(d, &p.opened)

@@ -2228,7 +2228,9 @@ type Reply struct {
 	WrongDateMs int64 `protobuf:"varint,1205,opt,name=wrong_date_ms,json=wrongDateMs,proto3" json:"wrong_date_ms,omitempty"` // its date is not accepted, and this is the node's time
 	NeedsTicket bool  `protobuf:"varint,1206,opt,name=needs_ticket,json=needsTicket,proto3" json:"needs_ticket,omitempty"`   // its ticket has run out, or only a handshake can judge its holder
 	// With BUSY: the request was served, but its reply is too large for it. It needs padding to this size, or else TLS.
-	NeedsSize     uint32 `protobuf:"varint,1207,opt,name=needs_size,json=needsSize,proto3" json:"needs_size,omitempty"`
+	NeedsSize uint32 `protobuf:"varint,1207,opt,name=needs_size,json=needsSize,proto3" json:"needs_size,omitempty"`
+	// This answers a copy of a call that the node is still serving. The call's own reply follows.
+	UnderWay      bool `protobuf:"varint,1208,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2653,6 +2655,13 @@ func (x *Reply) GetNeedsSize() uint32 {
 		return x.NeedsSize
 	}
 	return 0
+}
+
+func (x *Reply) GetUnderWay() bool {
+	if x != nil {
+		return x.UnderWay
+	}
+	return false
 }
 
 // Proof attests a statement: a path to a Merkle root (RFC 6962) that a node has signed.
@@ -3303,7 +3312,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xb7\x12\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xd5\x12\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3371,7 +3380,8 @@ const file_client_proto_rawDesc = "" +
 	"\rwrong_date_ms\x18\xb5\t \x01(\x03R\vwrongDateMs\x12\"\n" +
 	"\fneeds_ticket\x18\xb6\t \x01(\bR\vneedsTicket\x12\x1e\n" +
 	"\n" +
-	"needs_size\x18\xb7\t \x01(\rR\tneedsSize\"\xac\x01\n" +
+	"needs_size\x18\xb7\t \x01(\rR\tneedsSize\x12\x1c\n" +
+	"\tunder_way\x18\xb8\t \x01(\bR\bunderWay\"\xac\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +

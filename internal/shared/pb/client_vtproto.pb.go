@@ -831,6 +831,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.WrongDateMs = m.WrongDateMs
 	r.NeedsTicket = m.NeedsTicket
 	r.NeedsSize = m.NeedsSize
+	r.UnderWay = m.UnderWay
 	if rhs := m.Proofs; rhs != nil {
 		tmpContainer := make([]*Proof, len(rhs))
 		for k, v := range rhs {
@@ -2702,6 +2703,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.NeedsSize != that.NeedsSize {
+		return false
+	}
+	if this.UnderWay != that.UnderWay {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5178,6 +5182,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnderWay {
+		i--
+		if m.UnderWay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.NeedsSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeedsSize))
 		i--
@@ -7299,6 +7315,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.NeedsSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeedsSize))
+	}
+	if m.UnderWay {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13655,6 +13674,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1208:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderWay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnderWay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
