@@ -154,6 +154,7 @@ type Shard struct {
 
 	inquiries   atomic.Pointer[[]*inquiry] // These say when its peers last heard from the control group.
 	inquired    atomic.Int64               // This is when those began.
+	hurried     atomic.Int64               // This is when a commit first waited for them, if that was under this leader.
 	keyedUnsure atomic.Bool                // Since then, it has applied keys that another leader proposed.
 
 	reporting atomic.Bool // This is set while a report to the control group is under way.

@@ -52,7 +52,8 @@ func (g *Shard) peerInquiries() []*inquiry {
 }
 
 // awaitsPeers reports whether a new leader should hold a commit back until most of its group has answered, and hurries the others.
-// It waits for one election time-out at most, since a link for statuses may be broken.
+// It waits for one election time-out at most, since a link for statuses may be broken. That counts from the first commit
+// that it holds, since until then the inquiries may have been pausing.
 func (g *Shard) awaitsPeers(r *replica.Replica) bool {
 	all, answered := g.peerInquiries(), 1
 	for _, q := range all {
@@ -60,7 +61,13 @@ func (g *Shard) awaitsPeers(r *replica.Replica) bool {
 			answered++
 		}
 	}
-	if 2*answered > len(all)+1 || r.Tenure() > g.set.Election {
+	if 2*answered > len(all)+1 {
+		return false
+	}
+	now := g.set.Runtime.Elapsed()
+	if waited := now - time.Duration(g.hurried.Load()); waited > r.Tenure() {
+		g.hurried.Store(int64(now))
+	} else if waited > g.set.Election {
 		return false
 	}
 	for _, q := range all {
@@ -118,6 +125,7 @@ func (g *Shard) inquire(q *inquiry, stored uint64) {
 		}
 		q.wake.Wait(s.Ctx, pause)
 	}
+	q.answered.Store(true) // No commit need wait for it.
 }
 
 // sharedStatus lets the many replicas that start together ask a node once.
