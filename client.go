@@ -163,10 +163,10 @@ func (c *Client) Close() error {
 }
 
 // NewID mints an ID from the authority's time, since this machine's clock may have gone back with its disk.
-// It asks a node if the client never has, and tries that for a second if it has neither a connection nor recent news. One client's IDs rise.
+// It asks a node if the client never has, and tries that for a second if it has no connection. One client's IDs rise.
 func (c *Client) NewID(ctx context.Context) (ID, error) {
 	now, known := c.pool.Now()
-	if known && !c.pool.KnowsFloor() { // A loss may have raised the floor since, and the ID would be too old.
+	if known && !c.pool.IsConnected() { // A loss may have raised the floor since, and the ID would be too old.
 		_, _ = c.pool.CallWithin(ctx, newPing(), time.Second)
 		now, _ = c.pool.Now()
 	}

@@ -245,6 +245,7 @@ func (w *op) freshenKeys() action {
 		w.stale = false
 		return action{do: doPrepare, then: (*op).keyed}
 	}
+	w.provisional.guessed = w.wouldReseal() && w.pool.GuessesKeys()
 	return w.ready(result{})
 }
 
@@ -340,6 +341,9 @@ func (w *op) durable(r result) action {
 
 // answered takes the proven answer to the request that was sent.
 func (w *op) answered(r result) action {
+	if w.provisional.guessed = false; errors.Is(r.err, link.ErrCheckKeys) {
+		return action{do: doPrepare, then: (*op).checkedKeys}
+	}
 	if open := r.reply.GetLastOpen(); open != nil && r.err == nil {
 		return w.judgeOpen(proof.WriterOf(open))
 	}

@@ -186,6 +186,9 @@ func (d *driver) save() (result, time.Duration) {
 		request.Directory = d.underWay.Directory()
 	}
 	d.link = d.pool.NewCall(d.ctx, d.complete(request), d.sending.transaction(), d.wake)
+	if d.provisional.guessed {
+		d.link.SealedOnAGuess()
+	}
 	if !d.usesDirectory() {
 		return d.block(func() result {
 			err := d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))

@@ -181,6 +181,7 @@ type provisional struct {
 	under    proof.KeyGeneration // The attempt that is being built is sealed under this generation, unless it is 0.
 	replaced []Hash              // These are the bindings of the requests that were turned back.
 	resealed bool                // One of those had retired keys.
+	guessed  bool                // The first has keys for which neither a reply nor a connection vouches.
 }
 
 // maySealProvisionally reports whether the key that was announced is now the active one.
@@ -248,6 +249,17 @@ func (w *op) wouldReseal() bool {
 // mustReseal reports whether that copy's keys have turned out to be retired.
 func (w *op) mustReseal(t *pb.Transaction) bool {
 	return w.wouldReseal() && t.Wraps[len(t.Wraps)-1].Generation < uint64(w.view.keys.Active)
+}
+
+// checkedKeys goes on with a request whose keys were a guess, now that a node has named the active ones.
+func (w *op) checkedKeys(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
+	if t := w.sent.parse(); w.mustReseal(t) {
+		return w.rewrap(t)
+	}
+	return w.send(w.sent)
 }
 
 // reseal returns a transaction's request under the newest keys. It keeps the writer, so whatever has fenced the first copy fences this one.

@@ -33,6 +33,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [close-hangs-on-shared-state](bugs/close-hangs-on-shared-state.md): Close hung while another process had the state directory.
 - [closed-client-error-does-not-match](bugs/closed-client-error-does-not-match.md): A closed client's error was not always ErrClientClosed.
 - [closed-commits-hold-the-object](bugs/closed-commits-hold-the-object.md): Commits that are closed again and again hold up an object's other writers.
+- [commit-just-after-an-emergency-is-closed](bugs/commit-just-after-an-emergency-is-closed.md): An emergency rotation closed a `Commit` that began after it.
 - [commit-takes-rollouts-intent](bugs/commit-takes-rollouts-intent.md): A first commit took an interrupted rollout's intent for its own.
 - [concurrent-deletes-both-commit](bugs/concurrent-deletes-both-commit.md): Two delete commands both deleted one object.
 - [distant-compare-and-commit-starves](bugs/distant-compare-and-commit-starves.md): A distant loop of Head and Commit starves.
@@ -75,6 +76,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.
 - [watch-ignores-timeout-while-behind](bugs/watch-ignores-timeout-while-behind.md): A watch that was behind ignored its time-out in an outage.
+- [write-just-after-a-loss-stays-unknown](bugs/write-just-after-a-loss-stays-unknown.md) (open): A write just after an accepted loss stays unknown.
 - [write-of-another-directory-passes-reconcile](bugs/write-of-another-directory-passes-reconcile.md) (a limit): `reconcile` did not stop a running write that used another state directory.
 - [zero-padded-version-is-octal](bugs/zero-padded-version-is-octal.md): A number with a leading zero was read as octal.
 
@@ -340,6 +342,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
+- [quick-replacement-strands-idle-clients](bugs/quick-replacement-strands-idle-clients.md) (open): An idle client loses a cluster whose nodes are all replaced quickly.
 - [refused-dial-lengthens-first-wait](bugs/refused-dial-lengthens-first-wait.md): A refused dial made a new client wait over a second for a node that hangs.
 - [resealed-attempt-waits-for-itself](bugs/resealed-attempt-waits-for-itself.md): After a rotation, a large commit on a thin link waited for its own next attempt.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
@@ -758,6 +761,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` missed the commits of a leader that restarts before it applies them.
 - [cut-off-node-answers-revoked-archiver](bugs/cut-off-node-answers-revoked-archiver.md): A node that is cut off answered a revoked archiver's poll that had no news.
 - [isolated-node-serves-revoked-staff](bugs/isolated-node-serves-revoked-staff.md): A node that had missed a revocation served the revoked archiver, admin or operator.
+- [late-first-commit-passes-overdue-keys](bugs/late-first-commit-passes-overdue-keys.md): A new leader committed under overdue keys, if its first commit came late.
 - [nested-request-holds-the-event-loop](bugs/nested-request-holds-the-event-loop.md): Requests that were costly to decode delayed every client.
 - [one-request-cuts-the-link-to-the-leader](bugs/one-request-cuts-the-link-to-the-leader.md): One client's request cut a node's link to the leader.
 - [open-files-many-shards](bugs/open-files-many-shards.md): A node with many replicas admitted more clients than it had files for, and exited.

@@ -43,7 +43,8 @@ On two cores of that machine at a load average near 300, both collapsed: datagra
 
 - **A loss or an emergency is on no schedule.** With keys predicted for a whole period, the first commit after an accepted loss had an ID below the new floor, and stayed unknown for good.
   We thought of minting a new ID when the only copy is answered as too old. But that status has no proof, so the thief of a ticket key could have a change committed twice.
-  Now a prediction holds for 10 s after a shard last answered. That costs a round trip for a client that commits less often, and leaves a window of 10 s.
+  Now a prediction holds for 10 s after a shard last answered. That costs a round trip for a client that commits less often, and leaves [a window of 10 s](bugs/write-just-after-a-loss-stays-unknown.md) for a loss.
+  That for an emergency [is closed](bugs/commit-just-after-an-emergency-is-closed.md).
 - **News comes by polling.** An idle client was stranded when all its nodes were replaced within seconds. It now pings about as often as TCP's keep-alives went, which leaves a window of 30 s, or 4 minutes on a distant link.
   Keeping the connection open would close that, but a node would again need a file and 17 KiB for each client.
 
@@ -61,4 +62,5 @@ It now hands a crowd's sends to other goroutines, eight each. That saves no time
 - **Doubling the wait after each false alarm,** as connections do. When the two transports shared that count, a slow node stretched the test of a dead connection to seconds, and writes failed after the overload had ended. A pong already says for how long its node may be silent, so datagrams have no such count.
 - **Waiting out RFC 6298's time-out after a prompt pong.** With delays of up to 3 s the estimate rose to its cap, and one commit took 8 s. And each lost packet cost 560 ms. A pong that names no queue now brings the copy forward.
 - **A call back has the tag of the reply that closed the gate.** The node may have answered a later call that its caller had given up. The client now takes a call back with any tag, since a replay only lets one write through. It may also overtake its reply, on either socket.
-- **A held write need watch only its own gate's node.** A client may use both transports, and the other's node or connection could die unnoticed during the overload. One that dies with an open gate still costs its next call half a second, which fails `TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards` by 7 ms with seed 7.
+- **A reply to a call that has ended says nothing.** If it answers a second copy, and names no queue, its node takes the gate for open, and never calls back. Writes then failed for seconds after an overload. Such a reply now opens the gate.
+- **A held write need watch only its own gate's node.** A client may use both transports, and the other's node or connection could die unnoticed during the overload. One that dies with an open gate still costs its next call half a second.

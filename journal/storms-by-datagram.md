@@ -64,7 +64,7 @@ The victims fare alike either way, since both wait for their next try. The other
 | Change | By itself |
 |---|---|
 | A node that foresees a lack of room tests its quiet connections first, and gives times to connect after that test | Before, 3,000 watchers made 4.9 handshakes each in their return, of which 4.5 were turned away. With it, 24,000 made 1.4 in all, of which 0.4 were. The first run was on a busy machine. |
-| `NewID` does not ask a node that was heard within 10 s | The fault scenarios made 1.8 requests for each commit, against 1.0 over TLS. They now make 1.2. |
+| `NewID` does not ask a node that was heard within 10 s | The fault scenarios made 1.8 requests for each commit, against 1.0 over TLS. They made 1.2 with it. We took it out again, since such an ID [could be below a new floor](bugs/write-just-after-a-loss-stays-unknown.md). Victims now mint their IDs before the cut. |
 | An agent's polls count as contact | A wave does not excuse an agent that waits for its time to connect. A poll is recorded as a connection that the node has ended, which needed no new state. |
 
 ## A network that is short of packets

@@ -54,6 +54,7 @@ type Call struct {
 	padding     int  // Its reply needs a request of this size.
 	needsTLS    bool // Datagrams won't do for it.
 	asksForSlot bool // It is the ping of SlotToConnect.
+	guessed     bool // See SealedOnAGuess.
 
 	// These belong to the owner.
 	tries   int
@@ -224,6 +225,8 @@ func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended
 	}
 	switch c := p.ready(w); {
 	case w.err != nil:
+	case p.doubtsGuess(w, now):
+		w.err, w.final = ErrCheckKeys, true
 	case p.closed:
 		w.err, w.final = ErrClosed, true
 	case c != nil:

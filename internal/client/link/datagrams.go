@@ -43,7 +43,6 @@ type datagrams struct {
 	signers    []uint64      // The client has the certificates of these. The latest is first.
 	busyUntil  time.Duration // Until then the client is busy.
 	largeUntil time.Duration // Until then contents are taken to be too large.
-	floorHolds time.Duration // A caller has had a reply, whose floor for IDs counts until then.
 	heardAt    time.Duration
 	refusals   int   // So many tickets have been refused since then.
 	trouble    error // This is the latest sign of trouble, for the error of a call that runs out of time.
@@ -413,9 +412,6 @@ func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Durati
 		if reply.Status == pb.Reply_OK && w.request.Object != "" {
 			p.followLeader(reply.Route, now)
 		}
-	}
-	if reply.Status == pb.Reply_OK && !g.checkingIn {
-		g.floorHolds = now + predictFor
 	}
 	w.reply = reply
 	w.replied.Store(true)

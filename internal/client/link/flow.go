@@ -231,6 +231,8 @@ func (p *Pool) takeDatagram(f *flow, tag uint64, reply *pb.Reply) {
 		}
 		p.reviewHolder(f, reply, now)
 		p.deliverDatagram(f, tag, reply, now)
+	case reply.QueueMs == 0 && reply.Status == pb.Reply_OK: // This may answer a second copy. Its node then owes no call back.
+		g.callBack(f.address, now)
 	}
 }
 

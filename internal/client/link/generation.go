@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -46,7 +47,7 @@ func (p *Pool) forgetPredictedKeys() {
 const (
 	// rotationTakes is about the longest that shards take to follow a rotation that is due.
 	rotationTakes = 3 * time.Second
-	// No schedule foretells an emergency, which would close a Commit, or an accepted loss, which would leave a new ID too old to tell.
+	// No schedule foretells an accepted loss, which would leave a write's new ID too old to tell.
 	// So a client that has heard nothing for this long asks first.
 	predictFor = 10 * time.Second
 )
@@ -64,14 +65,27 @@ func (k *keyNews) predict(now, period time.Duration) proof.KeyGeneration {
 	return 0
 }
 
-// KnowsFloor reports whether a node would have announced a new floor for IDs, or has named the floor within predictFor.
-func (p *Pool) KnowsFloor() bool {
-	if p.IsConnected() {
-		return true
-	}
+// GuessesKeys reports whether CurrentGeneration goes by the schedule alone, with no connection to announce an emergency.
+func (p *Pool) GuessesKeys() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.grams != nil && p.grams.path.stage == working && p.rt.Elapsed() < p.grams.floorHolds
+	return p.keys.predicted && p.main == nil
+}
+
+// ErrCheckKeys ends a call whose commit was sealed on a guess that no node has tested.
+var ErrCheckKeys = errors.New("the keys may have been retired")
+
+// SealedOnAGuess marks a new call whose commit has keys that an earlier emergency may have retired. That would also have dropped
+// the ticket's key, so no node takes such a commit by datagram. Over TLS it would be closed, so the call ends with ErrCheckKeys instead.
+func (w *Call) SealedOnAGuess() { w.guessed = true }
+
+// doubtsGuess reports whether a call that is about to go over TLS must end so. One that has waited goes on, as on a connection.
+func (p *Pool) doubtsGuess(w *Call, now time.Duration) bool {
+	if !w.guessed || w.tries > 0 || p.closed {
+		return false
+	}
+	neverSent := w.tag == 0
+	return neverSent || p.grams.path.refusedAtOnce && now-w.sentAt < maxResend
 }
 
 // CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have

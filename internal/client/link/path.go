@@ -29,6 +29,8 @@ type path struct {
 	probedAt   time.Duration
 	hurried    bool          // The last datagram has been refused, so there is no use in waiting for its answer.
 	darkAt     time.Duration // The path last went dark then.
+	// refusedAtOnce says that the last silence began with a refusal. It outlasts a fallback.
+	refusedAtOnce bool
 
 	pongs     int           // This counts the pongs since the last reply to a call.
 	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
@@ -154,7 +156,11 @@ func (p *path) putOff(due, copiedAt time.Duration) time.Duration {
 func (p *path) mayResend() bool { return p.stage == working && p.unanswered == 0 }
 
 // refused takes a hint that the last datagram will get no answer.
-func (p *path) refused() { p.hurried = p.stage != unproven && p.owed }
+func (p *path) refused() {
+	if p.hurried = p.stage != unproven && p.owed; p.hurried && p.unanswered == 0 {
+		p.refusedAtOnce = true
+	}
+}
 
 // described takes what any reply of the client's own node says of its load.
 func (p *path) described(now, queue, busyFor time.Duration) {
@@ -190,7 +196,7 @@ func (p *path) ponged(now time.Duration, own, callsLeft bool) (resend bool) {
 }
 
 func (p *path) recover(since time.Duration, callsLeft bool) (wasDark bool) {
-	wasDark, p.stage = p.stage == dark, working
+	wasDark, p.stage, p.refusedAtOnce = p.stage == dark, working, false
 	p.restart(since, callsLeft)
 	p.pace.answered()
 	return wasDark

@@ -48,6 +48,7 @@ type process struct {
 	link    *link
 	ctx     context.Context
 	kill    context.CancelFunc
+	spareID atomic.Pointer[ledgerlock.ID] // This was minted just before a cut, for the change that the cut leaves in doubt.
 
 	watching sync.WaitGroup
 	watched  atomic.Uint64         // This is the last version that its watch has shown.
@@ -216,9 +217,16 @@ func (a *appliance) begin() {
 	a.pending = &change{Change: check.Change{Object: a.object, Contents: contents[:size], Once: once}, since: a.known}
 }
 
+func (p *process) newID(ctx context.Context) (ledgerlock.ID, error) {
+	if id := p.spareID.Swap(nil); id != nil {
+		return *id, nil
+	}
+	return p.library.NewID(ctx)
+}
+
 // send gives the pending change an ID, and sends it.
 func (a *appliance) send(ctx context.Context, how func(context.Context, check.Change) (ledgerlock.Verdict, error)) {
-	id, err := a.process.Load().library.NewID(ctx)
+	id, err := a.process.Load().newID(ctx)
 	if err != nil {
 		return
 	}

@@ -30,8 +30,15 @@ func (f *fleet) hit(g group, do func(*appliance) error) {
 
 // cutOff leaves a request in doubt. Half lose only the reply. The others' requests are held too.
 // An idle client would not send it without news of the keys, so it first asks for the fence, which brings those.
+// It also mints the ID first, since NewID would wait for a node.
 func (a *appliance) cutOff() error {
-	a.call(func(ctx context.Context) { _, _ = a.process.Load().fenceOf(ctx, a.object) }) // The figures say how many are in doubt.
+	a.call(func(ctx context.Context) { // The figures say how many are in doubt.
+		p := a.process.Load()
+		_, _ = p.fenceOf(ctx, a.object)
+		if id, err := p.library.NewID(ctx); err == nil {
+			p.spareID.Store(&id)
+		}
+	})
 	a.process.Load().link.set(weather{Cut: a.dice().IntN(2) == 0}, weather{Cut: true})
 	a.tryWork()
 	return nil
@@ -39,6 +46,7 @@ func (a *appliance) cutOff() error {
 
 // reconnect heals the link, and leaves its connections dead.
 func (a *appliance) reconnect() error {
+	a.process.Load().spareID.Store(nil)
 	a.process.Load().link.heal(true)
 	return nil
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -124,6 +126,19 @@ func TestIdleClientHearsOfNewNodes(t *testing.T) {
 	c.c.kill()
 	c.replaceNode(c.c, "f")
 	c.ends(k.put("v2"), "v2")
+}
+
+func TestAnIdleClientWithoutAConnectionHearsOfNewNodes(t *testing.T) {
+	c := newChangingCluster(t)
+	k := c.newTicketed()
+	c.replaceNode(c.a, "d")
+	c.replaceNode(c.b, "e")
+	c.replaceNode(c.c, "f")
+	var broken error
+	if v, _ := k.put("v3").wait(); v.Outcome != ledgerlock.Committed {
+		broken = fmt.Errorf("the write ended %v", v)
+	}
+	known.Issue(t, "quick-replacement-strands-idle-clients", broken)
 }
 
 func TestIdleClientReplacesALostConnection(t *testing.T) {

@@ -79,6 +79,32 @@ func TestACommitIsNotSealedAgainAfterAnEmergency(t *testing.T) {
 	c.ends(held, "closed key_retired")
 }
 
+// The client has no connection, so nobody has told it.
+func TestACommitThatBeginsJustAfterAnEmergencyIsNotClosed(t *testing.T) {
+	for name, scene := range map[string]struct {
+		size   int
+		before func(*cluster)
+	}{
+		"it is small":          {1000, func(*cluster) {}},
+		"it is large":          {20_000, func(*cluster) {}},
+		"another node is down": {1000, func(c *cluster) { c.b.kill() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			k := c.newTicketed()
+			scene.before(c)
+			head := c.ends(k.put("v3"), "v3").Receipt.Head()
+			active := c.rotate(true)
+			must.Equal(t, k.connections(), 0)
+			v := c.ends(begin(k.client, func(ctx context.Context) (ledgerlock.Verdict, error) {
+				return k.Commit(ctx, object, head, make([]byte, scene.size))
+			}), "v4")
+			must.Equal(t, v.Receipt.KeyGeneration, active)
+			must.Equal(t, v.Earlier, false)
+		})
+	}
+}
+
 // A second copy could not be saved, so the call would end unknown if its first were turned back.
 func TestACommitWithRetiredKeysGetsTheVerdictThatItHas(t *testing.T) {
 	c := newCluster(t)
