@@ -653,7 +653,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `server/issuer`
 
 - [renew-hides-appliance-from-ca-retire](bugs/renew-hides-appliance-from-ca-retire.md): A profile that never left the admin hid a joined appliance from keys ca retire.
-- [root-change-forgets-lost-issuer](bugs/root-change-forgets-lost-issuer.md): After a restore, a change of the root key shuts out renewed appliances that are still off.
+- [root-change-forgets-lost-issuer](bugs/root-change-forgets-lost-issuer.md) (open): After a restore, a change of the root key shuts out renewed appliances that are still off.
 
 ## `server/ledger`
 

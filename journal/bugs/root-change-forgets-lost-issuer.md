@@ -1,6 +1,6 @@
 # After a restore, a change of the root key shuts out renewed appliances that are still off
 
-Status: fixed
+Status: open
 
 ## Who found it
 
@@ -14,7 +14,7 @@ A restore had lost the issuer's key. The root key was then changed, and the old 
 
 Only a mark by the old root key shows that the lost issuer was the cluster's own. Without it, the date of the key's first record counts.
 
-## Fix
+## What was tried
 
 A root key is changed because it may have leaked, and its thief can make such marks, so keeping a way to check them would let that thief forge dates.
 
@@ -26,11 +26,14 @@ So the issuer must not be lost. [The record](../admins-record.md) has every issu
 A node still makes a key if a change of the root key was interrupted. That command has failed, and any later one records the key. Forbidding it would refuse every renewal until then, which is the likelier lock-out.
 Deriving the key from the root key would need no handing over, but a leaked root key alone would then be enough to sign.
 
-A restore without the record can still lose an issuer. After a change of the root key, that one's certificates are the same as those of the old key's thief. The refusal says that the dates can't be verified, and `issuer grace` lets the appliances back in.
+A restore without the record can still lose an issuer, and so can one after an interrupted change of the root key. The refusal then says that the dates can't be verified, and `issuer grace` lets the appliances back in.
+
+We took that for a limit, since such an issuer's certificates are the same as those of the old root key's thief. But they are so only because a root key alone makes the mark.
+The node or the admin that makes an issuer could also sign its key, and the CA has certified both. A thief of `root-keys` has neither key, so the two cases would differ. That is not built.
 
 ## Test
 
-`e2e.TestNoRestoreLosesAnIssuer`, and for the limit, `issuer.TestNoMarkOutlastsItsRootKey`.
+`issuer.TestARestoredClusterBelievesALostIssuerAfterAChangeOfTheRootKey` is expected to fail. `e2e.TestNoRestoreLosesAnIssuer` covers a restore with the record, and `issuer.TestNoMarkOutlastsItsRootKey` the thief.
 
 ## Cost
 
