@@ -44,9 +44,8 @@ func (s *sim) namesWrongClocks(status *admin.Status) bool {
 	})
 }
 
-// slowDials makes a machine's name lookups slow, often slower than a dial's first time-out.
+// slowDials makes a machine's name lookups slow for the rest of the run, often slower than a dial's first time-out.
 func (s *sim) slowDials(p *program, _ scene) bool {
 	p.machine.DialTime = s.elections(0.5, 6)
-	s.until(s.elections(5, 50), func() { p.machine.DialTime = 0 })
 	return true
 }
