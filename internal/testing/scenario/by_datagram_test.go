@@ -170,6 +170,17 @@ func TestAnIdleClientChecksInForNewNodes(t *testing.T) {
 	k.commitNext()
 }
 
+// No node is removed, since that drops the tickets, and a handshake then brings the list.
+func TestAPongNamesANewNode(t *testing.T) {
+	c := newChangingCluster(t)
+	k := c.newTicketed()
+	c.addNode("d")
+	c.RunFor(2 * checkIn)
+	must.Equal(t, k.dials, 0)
+	c.Part(k.Machine, c.a.Machine, c.b.Machine, c.c.Machine)
+	k.commitNext()
+}
+
 func TestAClientLeavesASlowNodeAfterOneCall(t *testing.T) {
 	c := newRoomyCluster(t)
 	k := c.newUnticketed("c")
@@ -377,6 +388,10 @@ func TestCommitsSurviveDatagramsThatAreLostRepeatedAndLate(t *testing.T) {
 		c.RunFor(time.Second / 2)
 	}
 	must.Equal(t, byDatagram > 30, true)
+	for range 100 { // These follow so closely that one fallback may take most of them to TLS.
+		k.commitsWithin(5 * time.Second)
+		c.RunFor(c.Between(0, time.Second))
+	}
 }
 
 func TestTheGateOfDatagramsHoldsAWriteUntilItsNodeCallsOrFails(t *testing.T) {
