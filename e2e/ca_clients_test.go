@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -28,8 +29,14 @@ func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {
 	early := leaked.enroll("early", "--write", "") // This one is in the register, and connects both before and after a node's restart.
 	var connections []*ledgerlock.Client
 	connect := func() {
-		connections = append(connections, newClient(t, must(ledgerlock.LoadProfile(early.profile))))
-		must(connections[len(connections)-1].Put(patient(t), "a1/x", nil))
+		// A client with its own dialer keeps to its connection, and the other takes a ticket.
+		dialer := ledgerlock.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		})
+		for _, options := range [][]ledgerlock.Option{{dialer}, nil} {
+			connections = append(connections, newClient(t, must(ledgerlock.LoadProfile(early.profile)), options...))
+			must(connections[len(connections)-1].Put(patient(t), "a1/x", nil))
+		}
 	}
 	connect()
 

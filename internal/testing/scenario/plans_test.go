@@ -293,7 +293,7 @@ func TestNobodyReplacesThePlansRoot(t *testing.T) {
 	r := newRegions(t)
 	r.commits(r.eu, r.plan("new", "site/eu/", "site/eu/1"), 1)
 	unused := r.newID()
-	reader := r.newClientOn(pki.Identity{Role: pki.Client, Name: "reader", Read: []string{"site/"}}, r.NewDisk("state"))
+	reader := r.newClientOn(pki.Identity{Role: pki.Client, Name: "reader", Read: []string{"site/"}, Rollouts: true}, r.NewDisk("state"))
 	tries := func(k *client, of, id ledgerlock.ID, size int, want error) {
 		t.Helper()
 		v, err := begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) {

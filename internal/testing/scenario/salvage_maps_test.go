@@ -67,6 +67,7 @@ func TestASalvageGoesByTheNewestMapOfAnyNode(t *testing.T) {
 	c.RunFor(patience)
 	c.BlockDials(c.b.Machine, c.a.Machine)
 	c.BlockDials(c.b.Machine, c.c.Machine)
+	c.keepMapsFrom(c.b)
 	c.b.start()
 	c.salvagesNewEpoch()
 }

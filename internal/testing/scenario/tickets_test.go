@@ -206,8 +206,8 @@ func TestATicketEndsWithItsCertificate(t *testing.T) {
 
 func TestStatusNamesTheFirstCertificateToExpireAmongTicketHolders(t *testing.T) {
 	c := newCluster(t)
-	call := func(name string, days time.Duration) string {
-		c.newTicketHolder(pki.Identity{Role: pki.Client, Name: name, Read: []string{object}, Expires: machine.Epoch.Add(days * 24 * time.Hour)}).isServedBy(c.b)
+	call := func(name string, days int) string {
+		c.newTicketHolder(pki.Identity{Role: pki.Client, Name: name, Read: []string{object}, Expires: machine.Epoch.AddDate(0, 0, days)}).isServedBy(c.b)
 		return c.b.status().Identity.Client
 	}
 	must.Equal(t, call("later", 20), "later")

@@ -82,7 +82,7 @@ func (s *sim) checkPurge(c *caller, inUse seal.RootKey) {
 	}
 	for _, n := range status.Nodes {
 		for _, p := range s.programs(pki.Node) {
-			if p.Name == n.Name && n.OldWraps == "" && len(p.member.programs) == 1 {
+			if p.Name == n.Name && n.OldWraps == "" && len(p.programs) == 1 {
 				s.searchForOldWraps(p, inUse)
 			}
 		}

@@ -41,7 +41,7 @@ func under(group string, rows [][]string) [][]string {
 
 // boundary is the files that stand between the simulated code and the real machine.
 var boundary = []string{
-	"shared/host/real.go", "shared/transport/tls.go", "shared/transport/corked.go", "shared/transport/expiry.go",
+	"shared/host/real.go", "shared/host/demand.go", "shared/transport/tls.go", "shared/transport/corked.go", "shared/transport/expiry.go",
 	"shared/transport/admission.go", "shared/transport/applicant.go", "shared/transport/handshake.go", "shared/keycommand/keycommand.go",
 	"shared/transport/balancer.go", "shared/transport/limiter.go", "shared/transport/listener.go", "shared/transport/proxy.go", "shared/transport/sockets.go",
 	"shared/transport/port_linux.go", "client/tpm/open_unix.go",
