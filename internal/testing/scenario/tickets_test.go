@@ -287,7 +287,8 @@ func TestNoAddressGetsOverThreeTimesWhatHasComeFromIt(t *testing.T) {
 	h.source = netip.MustParseAddrPort("192.0.2.2:2")
 	short := h.seal(3, read, 0)
 	got := h.send(c.b, short)
-	must.Equal(t, len(got.replies) == 1 && got.bytes <= datagram.Amplification*len(short), true)
+	must.Equal(t, len(got.replies) == 2 && got.replies[0].UnderWay && got.replies[1].NeedsSize > 0, true)
+	must.Equal(t, got.bytes <= datagram.Amplification*len(short), true)
 }
 
 func TestWhatIsNotAuthenticGetsNothingButTheShortRefusal(t *testing.T) {
