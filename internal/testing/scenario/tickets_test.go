@@ -320,7 +320,10 @@ func TestCopiesOfACallThatIsUnderWayAreDropped(t *testing.T) {
 			c.RunFor(time.Millisecond)
 		}
 	})
-	must.Equal(t, len(got.replies), 1)
+	must.Equal(t, len(got.replies), 5)
+	for i, reply := range got.replies { // The call is served once, and each copy hears only that it is under way.
+		must.Equal(t, reply.UnderWay, i < 4)
+	}
 	must.Equal(t, len(h.send(c.b, h.seal(1, resolve, datagram.MaxSize)).replies), 1) // The first reply may have been lost.
 }
 
