@@ -91,11 +91,16 @@ func (l *Log) Condemn(through SegmentID) {
 // condemns needs the lock.
 func (l *Log) condemns(id SegmentID) bool { return id.Compare(l.condemned) <= 0 }
 
-// MustMoveOn reports whether the newest segment is condemned. Even a Write without records then starts another.
+// MustMoveOn reports whether a condemned segment can go only after a write. Even a Write without records then starts another.
+// That holds for the newest, and for all until this process has written, which a node without replicas has no other reason to do.
 func (l *Log) MustMoveOn() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.segments) > 0 && l.condemns(l.segments[len(l.segments)-1].id)
+	if len(l.segments) == 0 {
+		return false
+	}
+	newest := l.segments[len(l.segments)-1]
+	return l.condemns(newest.id) || newest.used == 0 && l.condemns(l.segments[0].id)
 }
 
 // Unstoring returns the shards whose stores have yet to take entries from the segments up to one, in order.
