@@ -136,6 +136,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [agent-copies-contents-to-its-state](bugs/agent-copies-contents-to-its-state.md): The agent copied the file's contents to its state directory, which may be less well protected.
 - [agent-dotdot-keeps-another-file](bugs/agent-dotdot-keeps-another-file.md): With `..` after a link, the agent kept another file, and reported it as applied.
+- [agent-follows-a-link-to-a-backup](bugs/agent-follows-a-link-to-a-backup.md): `agent --dir` emptied the directory that a new link led to.
 - [agent-final-change-with-old-date-is-reverted](bugs/agent-final-change-with-old-date-is-reverted.md): A final change could be reverted if its date was not the latest.
 - [agent-forgets-record-after-link-change](bugs/agent-forgets-record-after-link-change.md): After a link on its path changed, the agent lost its record and its lock.
 - [agent-goes-back-past-applied-version](bugs/agent-goes-back-past-applied-version.md): A version that failed soon after another took the agent back by two.

@@ -153,7 +153,7 @@ func Run(ctx context.Context, c Config) (err error) {
 
 // prepareForTrees refuses a directory whose replacement would take the agent's own files along.
 func (d *driver) prepareForTrees() error {
-	if err := checkTrees(); err != nil {
+	if err := errors.Join(checkTrees(), d.target.checkUnlinked()); err != nil {
 		return err
 	}
 	for _, own := range [][2]string{{"state directory", d.StateDir}, {"profile", d.Profile.Path}, {"trust file", d.TrustFile}, {"working directory", "."}} {

@@ -294,7 +294,7 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 		return fileWritten{err: errInterrupted}
 	}
 	was, found, err := t.contents() // The new file gets the access that this one has now.
-	if err = errors.Join(d.claim.hold(t.path), err); err != nil {
+	if err = errors.Join(t.checkUnlinked(), d.claim.hold(t.path), err); err != nil {
 		return fileWritten{err: err}
 	}
 	d.step("recorded")

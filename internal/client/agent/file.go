@@ -68,13 +68,25 @@ func resolveLinks(path string) (string, error) {
 }
 
 // followLinks reports whether the path has come to lead to another file, which is the target from then on.
-// A link into a directory that does not exist changes nothing.
+// A link into a directory that does not exist changes nothing. A tree stays where it is.
 func (t *target) followLinks() (moved bool) {
 	path, err := resolveLinks(t.named)
-	if moved = err == nil && path != t.path; moved {
+	if moved = err == nil && path != t.path && !t.isDir; moved {
 		t.former, t.path = t.path, path
 	}
 	return moved
+}
+
+// checkUnlinked refuses a tree whose path goes through a link. That may lead to any directory, such as a backup, whose files would all be removed.
+func (t *target) checkUnlinked() error {
+	if !t.isDir {
+		return nil
+	}
+	path, err := resolveLinks(t.named)
+	if err == nil && path != filepath.Clean(t.named) {
+		return fmt.Errorf("%s leads through a link to %s, and the agent replaces all that is in its directory: remove the link, or give --dir the real path", t.named, path)
+	}
+	return err
 }
 
 // checkReplaceable tries the steps of replace that change nothing, and returns an error that would never go away.

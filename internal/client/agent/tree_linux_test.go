@@ -60,6 +60,20 @@ func TestEveryKindOfDriftIsRepairedAndReported(t *testing.T) {
 	}
 }
 
+func TestADirectoryThatALinkLeadsToIsLeftAlone(t *testing.T) {
+	const refusal = "give --dir the real path"
+	d, backup := offlineDir(t), t.TempDir()+"/backup"
+	must.Do(d.target.checkUnlinked())
+	must.Do(errors.Join(os.Rename(d.File, backup), os.WriteFile(backup+"/precious", nil, 0o600), os.Symlink(backup, d.File)))
+	must.Equal(t, d.target.followLinks(), false)
+	must.Fail(t, d.write(t.Context(), writeFile{}).err, refusal)
+	must.Equal(t, exists(backup+"/precious"), true)
+
+	d.target = must.Get(findTarget(d.File)) // The agent starts again.
+	d.target.isDir = true
+	must.Fail(t, d.prepareForTrees(), refusal)
+}
+
 func TestGoingBackRestoresTheFactorysLinksModesAndOwners(t *testing.T) {
 	atSite(t, 0, func(s *site) {
 		s.isDir = true
