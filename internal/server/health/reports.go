@@ -46,8 +46,7 @@ type peer struct {
 	unechoedAt time.Duration
 	worstTrip  time.Duration // This is of the current interval.
 	roundTrips window
-	// secondsThere is how far the peer's clock went in a second of this node's, between each two reports.
-	secondsThere window
+	clock      clockRate
 
 	// These are when the link from the peer, and the link to it, were last seen to be backlogged. They are 0 if it never was.
 	inboundAt, outboundAt time.Duration
@@ -64,27 +63,16 @@ func (j *Judge) Hear(from uint32, report *pb.HealthReport, now time.Duration) (e
 		p = new(peer)
 		j.peers[from] = p
 	}
-	if p.report != nil {
-		p.secondsThere.add(time.Duration(float64(micros(report.SentUs-p.report.SentUs)) / max(now-p.heardAt, time.Millisecond).Seconds()))
-	}
+	p.clock.add(micros(report.SentUs), now)
 	p.report, p.heardAt = report, now
 	if p.unechoed == 0 {
 		p.unechoed, p.unechoedAt = report.SentUs, now
 	}
 	if report.EchoUs != 0 {
-		// The peer's clock has timed the hold, and may run faster. A trip that comes out below zero must still displace the old ones.
-		p.worstTrip = max(p.worstTrip, now-micros(report.EchoUs)-p.byOwnClock(micros(report.HeldUs)), time.Microsecond)
+		// The peer's clock has timed the hold, and its rate is only estimated. A trip that comes out below zero must still displace the old ones.
+		p.worstTrip = max(p.worstTrip, now-micros(report.EchoUs)-p.clock.byOwnClock(micros(report.HeldUs)), time.Microsecond)
 	}
 	return report.EchoUs != 0
-}
-
-// byOwnClock lengthens a time that the peer has measured, if nearly all of its reports show its clock to be the slower.
-// The difference would otherwise pass for a slow network. Delays that come and go lengthen nothing.
-func (p *peer) byOwnClock(d time.Duration) time.Duration {
-	if p.secondsThere.added < badSamples {
-		return d
-	}
-	return time.Duration(float64(d) / min(max(p.secondsThere.figure.Seconds(), 0.5), 1))
 }
 
 // ReportFor returns what to send a peer now.
