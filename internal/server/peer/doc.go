@@ -3,5 +3,5 @@
 // what a reply or a lost call means.
 //
 // Any goroutine may use a Peer. Each of its links has a goroutine that dials and then reads, and that calls the Handler.
-// A forwarded call belongs to the Peer until the Handler gets it, or CheckSilence returns it.
+// A forwarded call belongs to the Peer until the Handler gets it, or CheckSilence or TakeBack returns it.
 package peer

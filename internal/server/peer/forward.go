@@ -76,6 +76,13 @@ func (p *Peer) recall(now time.Duration, abandon func(*call.Call) bool) (recalle
 	return recalled, doubted
 }
 
+// TakeBack returns the forwarded calls that should no longer wait for the peer, although it is not silent.
+func (p *Peer) TakeBack(wanted func(*call.Call) bool) []*call.Call {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.takeForwarded(wanted)
+}
+
 // maxSlowLinks bounds the wait for a pong behind a large call, at 64 times the usual.
 const maxSlowLinks = 3
 

@@ -45,6 +45,32 @@ func TestFollowersReplaceASlowLeaderWhoseHandoverIsLost(t *testing.T) {
 	must.Equal(t, c.b.replica().Term, term+1)
 }
 
+// Node c's packets to a are held up, as by a loss, for less time than would make a seem silent.
+func TestAForwardedCallLeavesASlowLeaderAsSoonAsThatIsReplaced(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T) {
+		c := newRoomyCluster(t).overTLS()
+		k := c.newConfinedClient(adminID, c.c)
+		c.ends(k.put("first"), "v1")
+		c.startTimedLoad(3, 80*time.Millisecond)
+		c.loseHandovers()
+		c.a.disk.SyncTime = 30 * time.Millisecond
+		awaits := func(done func() bool) {
+			for end := c.Now() + patience; !done() && c.Now() < end; {
+				c.RunFor(time.Millisecond)
+			}
+		}
+		awaits(func() bool { return c.a.status().GetSlowness() != nil })
+		c.RunFor(2 * moment)
+		must.Equal(t, c.a.leads(), true)
+		c.holdPipes(func(p *machine.Pipe) bool { return p.From == c.c.process && p.To == c.a.process })
+		put := k.put("second")
+		awaits(func() bool { return c.b.replica().Leader || c.c.replica().Leader })
+		replaced := c.Now()
+		c.ends(put, "v2")
+		must.Equal(t, tookOver(moment, c.Now()-replaced), nil)
+	})
+}
+
 // Node c reports that it is healthy, but its replica is out of the group.
 func TestAFollowerAloneDoesNotUnseatASlowLeader(t *testing.T) {
 	c := newRoomyCluster(t)
