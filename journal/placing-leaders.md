@@ -106,6 +106,7 @@ The node passed one of its two shards on as busy. In both runs it was found slow
 - **A busy loop beside a node is often no fault.** On a core that was 40% busy, it took the node's delay from 23 ms to 32, and its callers' mean stayed at 16 ms. The node rightly kept its shards.
 - **The narrow margins noticed the clocks.** In the simulator, whose clocks differ by up to 20%, a healthy node stayed slow. It measured 6.2 ms on a link whose other end measured 0.9.
   A peer's hold of a report was corrected only one way, and by a high figure of noisy samples. The rate is now the median over spans of eight reports (`health/rate.go`), which a restart or a pause does not move.
+  The two ends now measure 6.4 and 5.6 ms, each by its own clock. So the 0.9 had been the wrong figure.
 - **A call waited for a leader that had been replaced.** With 10% loss, 1 of 96 seeds had a commit of 812 ms that ended just after the three seconds. Its client had left the slow node, and the followers had taken over.
   But its new node had forwarded it before that, and took calls back only from a silent peer. It now takes them back from a slow one as soon as it knows the successor (`route/forward.go`). That commit then took 493 ms, and ended 5 ms after the election.
   The loss had been noticed only after about 2 s, which is [still open](bugs/slow-node-keeps-its-shards.md).
