@@ -4,6 +4,9 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func TestAPeersTimesAreConvertedWhateverDelaysItsReports(t *testing.T) {
@@ -27,4 +30,19 @@ func TestAPeersTimesAreConvertedWhateverDelaysItsReports(t *testing.T) {
 			}
 		}
 	}
+}
+
+// On a quick link, a small error in the rate makes a peer's hold seem longer than the whole round trip.
+func TestRoundTripsBelowZeroDisplaceTheOldOnes(t *testing.T) {
+	j, now := New(election), time.Second
+	majorityTrip := func(trip time.Duration) time.Duration {
+		for range windowSamples {
+			now += interval
+			j.Hear(2, &pb.HealthReport{SentUs: now.Microseconds(), EchoUs: (now - interval - trip).Microseconds(), HeldUs: interval.Microseconds()}, now)
+			j.Observe(now, quick, []Peer{{ID: 2}}, [][]uint32{{2}})
+		}
+		return j.MajorityTrip()
+	}
+	must.Equal(t, majorityTrip(800*ms), 800*ms)
+	must.Equal(t, majorityTrip(-ms), time.Microsecond)
 }
