@@ -288,7 +288,7 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1, ElectionTimeout: 150 * time.Millisecond})
 	client, contents := c.client(), incompressible(ledgerlock.MaxContents)
-	const versions = 80          // over two segments
+	const versions = 112         // over three segments
 	var samples [versions][]byte // of each one's ciphertext
 	session := must(client.Open(patient(t), "config"))
 	for i := range samples {
@@ -310,7 +310,7 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 		})
 	})
 	c.each(c.Nodes(), c.Stop)
-	candidates := samples[11:30]
+	candidates := samples[11:72] // A segment that has too much garbage is emptied, so these lie in more than one.
 	for _, name := range c.Nodes() {
 		// Another version on each node. A checkpoint copies the contents of a segment that is still sparse, and nothing reads those in the log.
 		tables := must(filepath.Glob(filepath.Join(c.DataDir(name), "store", "shard-1", "*.sst")))
@@ -320,7 +320,6 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 		if i < 0 {
 			t.Fatalf("the store of %s points to none of these contents", name)
 		}
-		t.Logf("%s has copied %d of the versions that might have rotted", name, i)
 		// A request that was sent twice is in the log twice, so every copy rots.
 		sample, copies := candidates[i], 0
 		candidates = candidates[i+1:]
@@ -331,6 +330,7 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 				check(t, os.WriteFile(path, bytes.ReplaceAll(segment, sample, rotten), 0o600))
 			}
 		}
+		t.Logf("%s has copied %d of the versions that might have rotted, and has the next in %d segments", name, i, copies)
 		if copies == 0 {
 			t.Fatalf("the log of %s lacks the contents", name)
 		}
