@@ -181,25 +181,24 @@ func TestAnEvacuationSurvivesAPowerCutAtEveryStep(t *testing.T) {
 		var mu sync.Mutex
 		var cuts []*vfs.MemFS
 		var armed bool
-		cut := func(errorfs.Op) error {
-			mu.Lock()
+		r.watchFiles(bulk, func(op errorfs.Op) error {
+			mu.Lock() // Pebble deletes files in the background.
 			defer mu.Unlock()
+			if op.Kind == errorfs.OpFileWrite && len(cuts)%7 != 0 { // A table takes hundreds.
+				return nil
+			}
 			for _, kept := range []int{0, 50, 100} {
 				if armed {
 					cuts = append(cuts, r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: rand.New(rand.NewPCG(uint64(len(cuts)), 0))}))
 				}
 			}
 			return nil
-		}
-		r.watchFiles(bulk, func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileWrite && len(cuts)%7 != 0 { // A table takes hundreds.
-				return nil
-			}
-			return cut(op)
 		})
 		r.log.Drop(neighbour)
 		whole := r.copyOfLog()
+		mu.Lock()
 		armed = true
+		mu.Unlock()
 		r.keepUp(plenty)
 		mu.Lock()
 		armed = false
