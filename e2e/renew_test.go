@@ -80,6 +80,23 @@ func TestMachinesRenewUnderLoad(t *testing.T) {
 	load.finish(0)
 }
 
+func TestOneRenewalBringsBackExpiredMachinesAndAClient(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, a1 := c.admin(), c.requested("a1")
+	var folders []string
+	for _, name := range c.Machines() {
+		folders = append(folders, c.Path(name))
+	}
+	time.Sleep(time.Until(admin.renew("1s", folders...)))
+	for _, name := range c.Machines() { // That ends the connections from before.
+		check(t, c.Restart(name))
+	}
+	admin.renew("30d", append(folders, a1.profile)...)
+	check(t, c.WaitHealthy(patient(t)))
+	a1.with("1").run(ok, "commit", "a1/config", "-")
+}
+
 func TestExpiredClientsAndAdminsGetBackIn(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})

@@ -72,7 +72,33 @@ func machineCertificates(home string) []string {
 // certificate in PEM. It needs no holder's private key, and writes nothing unless all can be renewed.
 // It passes over the profiles of clients that have joined, unless there are no other files.
 // If term is 0, each lasts as long as the one that it replaces. It returns when the first expires.
+//
+// A client's renewal asks the cluster, which can't answer once its machines' certificates have expired. So those go ahead by themselves.
 func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duration, progress *Progress) (first time.Time, _ error) {
+	if urgent := machinesExpiring(files, time.Now().Add(r.timeout)); !r.ClusterIsDown && len(urgent) > 0 && len(urgent) < len(files) {
+		if _, err := r.renewAll(ctx, urgent, term, new(Progress)); err != nil {
+			return first, err
+		}
+		r.note("the machines' certificates that had run out, or nearly, have been renewed first. If those files are copies, put them back now")
+	}
+	return r.renewAll(ctx, files, term, progress)
+}
+
+// machinesExpiring returns those files that hold a machine's certificate which expires before a time.
+func machinesExpiring(files []string, before time.Time) []string {
+	return slices.DeleteFunc(slices.Clone(files), func(file string) bool {
+		if !isMachines(file) {
+			return true
+		}
+		der, _ := profile.ParseFile(file, profile.ParseCertificate) // renewAll says what is wrong with a file.
+		cert, err := x509.ParseCertificate(der)
+		return err != nil || cert.NotAfter.After(before)
+	})
+}
+
+func isMachines(file string) bool { return filepath.Ext(file) == filepath.Ext(folder.CertificateFile) }
+
+func (r *Registrar) renewAll(ctx context.Context, files []string, term time.Duration, progress *Progress) (first time.Time, _ error) {
 	issuer, err := r.admin.Issuer()
 	if err != nil {
 		return first, err
@@ -81,7 +107,7 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 	issued, moved := make([]Issued, len(files)), make([]Issued, len(files))
 	err = writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
 		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
-			if filepath.Ext(files[i]) != filepath.Ext(folder.CertificateFile) {
+			if !isMachines(files[i]) {
 				if _, err := profile.Inspect(files[i]); err != nil {
 					return nil, errors.Unwrap(err)
 				}
