@@ -22,6 +22,10 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	// The servers and the load are killed in the end, so only a halt makes their races fail a test.
+	if err := os.Setenv("GORACE", "halt_on_error=1 "+os.Getenv("GORACE")); err != nil {
+		panic(err)
+	}
 	local.WithOwnMemory(m.Run)
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -185,10 +187,9 @@ func (f *fleet) audit() error {
 	}
 	defer library.Close()
 	auditor := f.witness.Client(auditorNumber, library)
-	var unsettled []check.Pending
-	for id := range f.unsettled {
-		unsettled = append(unsettled, id)
-	}
+	f.mu.Lock() // The watches still record.
+	unsettled := slices.Collect(maps.Keys(f.unsettled))
+	f.mu.Unlock()
 	// What these calls fail to do is in the record, for the checker to report.
 	_ = inParallel(f.ctx, f.Patience, unsettled, func(p check.Pending, ctx context.Context) error {
 		_, _ = auditor.Resolve(ctx, p.Object, p.ID)
