@@ -371,9 +371,11 @@ func (x *SegmentHeader) GetFirstBounds() []uint64 {
 
 // BodyDigest describes a SegmentBody as it is stored.
 type BodyDigest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sha256 []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Bytes  int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// An annex that has only pages of records may list the first and the last hash of each range that those were asked for.
+	Spans         []uint64 `protobuf:"fixed64,3,rep,packed,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *BodyDigest) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *BodyDigest) GetSpans() []uint64 {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
 }
 
 // SegmentBody follows the header.
@@ -760,11 +769,12 @@ const file_archive_proto_rawDesc = "" +
 	"\bBUILDING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLOSED\x10\x02\":\n" +
+	"\x06CLOSED\x10\x02\"P\n" +
 	"\n" +
 	"BodyDigest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"_\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
+	"\x05spans\x18\x03 \x03(\x06R\x05spans\"_\n" +
 	"\vSegmentBody\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12,\n" +
 	"\x05pages\x18\x02 \x03(\v2\x16.ledgerlock.SignedPageR\x05pages\"\xeb\x05\n" +

@@ -30,12 +30,13 @@ const (
 	Hello_REQUESTS     Hello_Purpose = 0 // Request and Reply
 	Hello_TRANSFER     Hello_Purpose = 2
 	Hello_ANCHOR       Hello_Purpose = 3
-	Hello_SEED         Hello_Purpose = 60  // an admin sends a shard's part of a backup
-	Hello_ANCHOR_PEER  Hello_Purpose = 310 // AnchorGreeting
-	Hello_ANCHOR_ADMIN Hello_Purpose = 311 // AnchorCall and AnchorReport
-	Hello_MAP          Hello_Purpose = 50  // MapNews
-	Hello_APPLY        Hello_Purpose = 660 // one Application, and its Reply
-	Hello_RAFT_LEVEL_2 Hello_Purpose = 151 // This is refused.
+	Hello_SEED         Hello_Purpose = 60   // an admin sends a shard's part of a backup
+	Hello_ANCHOR_PEER  Hello_Purpose = 310  // AnchorGreeting
+	Hello_ANCHOR_ADMIN Hello_Purpose = 311  // AnchorCall and AnchorReport
+	Hello_FETCH        Hello_Purpose = 1530 // FetchCall and FetchReport. A node that awaits a restore greets with it too.
+	Hello_MAP          Hello_Purpose = 50   // MapNews
+	Hello_APPLY        Hello_Purpose = 660  // one Application, and its Reply
+	Hello_RAFT_LEVEL_2 Hello_Purpose = 151  // This is refused.
 	Hello_RAFT_LEVEL_3 Hello_Purpose = 152
 	Hello_RAFT         Hello_Purpose = 1000
 )
@@ -49,6 +50,7 @@ var (
 		60:   "SEED",
 		310:  "ANCHOR_PEER",
 		311:  "ANCHOR_ADMIN",
+		1530: "FETCH",
 		50:   "MAP",
 		660:  "APPLY",
 		151:  "RAFT_LEVEL_2",
@@ -62,6 +64,7 @@ var (
 		"SEED":         60,
 		"ANCHOR_PEER":  310,
 		"ANCHOR_ADMIN": 311,
+		"FETCH":        1530,
 		"MAP":          50,
 		"APPLY":        660,
 		"RAFT_LEVEL_2": 151,
@@ -3125,7 +3128,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\x93\x06\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\x9f\x06\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -3147,7 +3150,7 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\xfc\a \x01(\v2\x18.ledgerlock.ConnectionIDR\n" +
 	"connection\x12)\n" +
-	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\"\xb4\x01\n" +
+	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\"\xc0\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
@@ -3155,7 +3158,9 @@ const file_client_proto_rawDesc = "" +
 	"\x06ANCHOR\x10\x03\x12\b\n" +
 	"\x04SEED\x10<\x12\x10\n" +
 	"\vANCHOR_PEER\x10\xb6\x02\x12\x11\n" +
-	"\fANCHOR_ADMIN\x10\xb7\x02\x12\a\n" +
+	"\fANCHOR_ADMIN\x10\xb7\x02\x12\n" +
+	"\n" +
+	"\x05FETCH\x10\xfa\v\x12\a\n" +
 	"\x03MAP\x102\x12\n" +
 	"\n" +
 	"\x05APPLY\x10\x94\x05\x12\x11\n" +
