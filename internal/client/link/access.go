@@ -27,10 +27,7 @@ func (p *Pool) AskAccess(ctx context.Context, call *pb.AccessCall) (*pb.AccessRe
 func (p *Pool) LookUp(ctx context.Context, names []string) (*register.Table, error) {
 	t := register.NewTable()
 	for len(names) > 0 {
-		count := 0
-		for size := 0; count < len(names) && size < register.MaxChange; count++ {
-			size += len(names[count]) + 4
-		}
+		count := namesThatFit(names)
 		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_LookUp{LookUp: &pb.AccessCall_Names{Names: names[:count]}}})
 		if err != nil {
 			return nil, err

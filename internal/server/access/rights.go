@@ -26,6 +26,7 @@ var (
 	ToList        = Right{check: permitList}
 	ToReadRecords = Right{check: permitRecords}
 	ToAcknowledge = Right{check: permitAcknowledge}
+	ToReadLabels  = Right{check: permitLabels}
 	ToChangeMap   = Right{check: permitMapChange}
 )
 
@@ -76,6 +77,14 @@ func permitAcknowledge(who *pki.Identity, request *pb.Request) *pb.Reply {
 		return requireRole(who, pki.Admin)
 	}
 	return requireRole(who, pki.Admin, pki.Client)
+}
+
+// permitLabels keeps the fleet's names and labels from its appliances.
+func permitLabels(who *pki.Identity, _ *pb.Request) *pb.Reply {
+	if who.Role == pki.Admin || who.Role == pki.Operator || who.Role == pki.Client && who.CanPlan() {
+		return nil
+	}
+	return refusal(pb.Reply_DENIED, "%s may not read labels. Use the profile of an admin, of an operator, or of a name that was enrolled with --rollouts", who)
 }
 
 func permitMapChange(who *pki.Identity, request *pb.Request) *pb.Reply {

@@ -29,6 +29,9 @@ func (a *API) serveAccess(c *call.Call, call *pb.AccessCall) {
 			})
 			return
 		}
+	case *pb.AccessCall_Relabel:
+		a.changeAccess(c, change, func() { a.relabel(c, call.Relabel) })
+		return
 	case *pb.AccessCall_Confirm:
 		change.Confirm = &call.Confirm
 	case *pb.AccessCall_CreateToken, *pb.AccessCall_RevokeToken, *pb.AccessCall_ReplaceIssuer, *pb.AccessCall_RetireIssuersBefore, *pb.AccessCall_Grace, *pb.AccessCall_Renewers:
@@ -43,6 +46,8 @@ func (a *API) changeAccess(c *call.Call, change *pb.ControlCall, then func()) {
 	a.change(c, change, func(reply *pb.Reply) {
 		m := reply.Control.GetMap()
 		switch {
+		case reply.Status == pb.Reply_INVALID && change.JudgedAt != nil && c.Request.GetAccess().GetRelabel() != nil: // The admin must look again.
+			c.Answer(&pb.Reply{Access: &pb.AccessReply{Overtaken: true}})
 		case reply.Status == pb.Reply_INVALID && change.JudgedAt != nil: // It has been overtaken, and the caller tries again.
 			c.Busy(reply.Detail)
 		case reply.Status != pb.Reply_OK:

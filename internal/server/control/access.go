@@ -41,7 +41,7 @@ func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterM
 	if before.LevelInUse() < pb.Level2 {
 		changes = register.Upgrade(before, Root(state.Keyring))
 	}
-	change, refusal := requestedChange(call, m.Access)
+	change, refusal := requestedChange(call, m)
 	if describeSettings(change, call, before, m); root != "" && Root(state.Keyring) != root {
 		change.RootKey = Root(state.Keyring)
 	}
@@ -68,8 +68,8 @@ func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterM
 }
 
 // requestedChange returns the entries or the confirmation that a call brings. The result is never nil.
-func requestedChange(call *pb.ControlCall, access *pb.AccessState) (*pb.AccessChange, error) {
-	given := new(pb.AccessChange)
+func requestedChange(call *pb.ControlCall, m *pb.ClusterMap) (*pb.AccessChange, error) {
+	given, access := new(pb.AccessChange), m.Access
 	if call.JudgedAt != nil && len(call.Record) == 0 { // Screen has taken it out.
 		return given, errOvertaken
 	}
@@ -80,6 +80,9 @@ func requestedChange(call *pb.ControlCall, access *pb.AccessState) (*pb.AccessCh
 	change.ReportedActs = given.ReportedActs
 	change.Token, change.RevokedTokens, change.RetiredIssuers, change.Grace = given.Token, given.RevokedTokens, given.RetiredIssuers, given.Grace
 	change.Renewers, change.ConnectedCa = given.Renewers, given.ConnectedCa
+	if m.LevelInUse() >= pb.Level4 {
+		change.Labels, change.TokenNames = given.Labels, given.TokenNames
+	}
 	if call.Confirm != nil && access.GetUnconfirmed() {
 		if *call.Confirm != access.Number {
 			return change, fmt.Errorf("the last change of access has the number %d, not %d", access.Number, *call.Confirm)

@@ -99,6 +99,7 @@ func (h *handler) Closed(conn *frontend.Conn) {
 func (h *handler) clusterStatus(_ *session.Session, c *call.Call) { h.admin.ClusterStatus(c) }
 func (h *handler) changeMap(_ *session.Session, c *call.Call)     { h.admin.ChangeMap(c) }
 func (h *handler) serveAccess(_ *session.Session, c *call.Call)   { h.admin.ServeAccess(c) }
+func (h *handler) serveLabels(_ *session.Session, c *call.Call)   { h.admin.ServeLabels(c) }
 func (h *handler) rotateKeys(_ *session.Session, c *call.Call)    { h.admin.RotateKeys(c) }
 func (h *handler) useRoot(_ *session.Session, c *call.Call)       { h.admin.UseRoot(c) }
 func (h *handler) inquire(_ *session.Session, c *call.Call) {

@@ -69,10 +69,10 @@ func (r *Reader) Events(change *pb.AccessChange) []Event {
 	return r.events
 }
 
-// isCopy reports whether the change repeats an earlier one. The fields that the control group finds by comparing states never do.
+// isCopy reports whether the change repeats an earlier one. Labels never do, and nor do the fields that the control group finds by comparing states.
 func (r *Reader) isCopy() bool {
 	c := r.change.CloneVT()
-	if c.Event != pb.AccessChange_NONE || c.Quotas != nil || c.Retentions != nil || c.RootKey != "" || c.Acts != nil {
+	if c.Event != pb.AccessChange_NONE || c.Quotas != nil || c.Retentions != nil || c.RootKey != "" || c.Acts != nil || c.Labels != nil {
 		return false
 	}
 	c.Number, c.Previous, c.TimeMs = 0, nil, 0
@@ -113,6 +113,8 @@ var descriptions = map[string]func(*Reader, *pb.AccessChange){
 	"reported_acts":  func(r *Reader, c *pb.AccessChange) { r.addActs(c.ReportedActs, true) },
 	"connected":      (*Reader).describeConnected,
 	"connected_ca":   nil,
+	"labels":         (*Reader).describeLabels,
+	"token_names":    nil, // The token says how many they are.
 	"revoked_tokens": func(r *Reader, c *pb.AccessChange) { r.addEach("revoked_token", c.RevokedTokens) },
 	"issuer":         func(r *Reader, c *pb.AccessChange) { r.add("made_issuer", pki.KeyID(c.Issuer)) },
 	"grace":          func(r *Reader, c *pb.AccessChange) { r.add("set_grace", "", "grace", span(c.Grace.Ms)) },
@@ -198,6 +200,21 @@ func (r *Reader) describeCertified(c *pb.AccessChange) {
 			} else if !certified.InTransit { // Another record follows once the client has the certificate.
 				r.add("renewed", name, "rights", rights)
 			}
+		}
+	}
+}
+
+func (r *Reader) describeLabels(c *pb.AccessChange) {
+	for _, l := range c.Labels {
+		var details []string
+		if l.Set != "" {
+			details = append(details, "set", l.Set)
+		}
+		if len(l.Remove) > 0 {
+			details = append(details, "removed", strings.Join(l.Remove, ","))
+		}
+		for _, name := range l.Names {
+			r.add("labelled", name, details...)
 		}
 	}
 }

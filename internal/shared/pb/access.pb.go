@@ -104,7 +104,10 @@ type AccessChange struct {
 	Grace          *Grace                      `protobuf:"bytes,665,opt,name=grace,proto3" json:"grace,omitempty"`
 	Renewers       *Renewers                   `protobuf:"bytes,666,opt,name=renewers,proto3" json:"renewers,omitempty"`
 	// From level 3 on: the names in connected have shown certificates of the CA with this key, which has replaced another.
-	ConnectedCa   []byte `protobuf:"bytes,667,opt,name=connected_ca,json=connectedCa,proto3" json:"connected_ca,omitempty"`
+	ConnectedCa []byte `protobuf:"bytes,667,opt,name=connected_ca,json=connectedCa,proto3" json:"connected_ca,omitempty"`
+	// These need feature level 4.
+	Labels        []*Labelling `protobuf:"bytes,1800,rep,name=labels,proto3" json:"labels,omitempty"`
+	TokenNames    *TokenNames  `protobuf:"bytes,1801,opt,name=token_names,json=tokenNames,proto3" json:"token_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +303,20 @@ func (x *AccessChange) GetConnectedCa() []byte {
 	return nil
 }
 
+func (x *AccessChange) GetLabels() []*Labelling {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *AccessChange) GetTokenNames() *TokenNames {
+	if x != nil {
+		return x.TokenNames
+	}
+	return nil
+}
+
 // Act is something done to the cluster, for the admin log alone. See internal/shared/adminlog.
 type Act struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -379,6 +396,8 @@ type AccessCall struct {
 	//	*AccessCall_RetireIssuersBefore
 	//	*AccessCall_Grace
 	//	*AccessCall_Renewers
+	//	*AccessCall_Relabel
+	//	*AccessCall_TokenNames
 	Call          isAccessCall_Call `protobuf_oneof:"call"`
 	KeepApart     bool              `protobuf:"varint,667,opt,name=keep_apart,json=keepApart,proto3" json:"keep_apart,omitempty"` // with record or create_token: refuse the second of a pair of prefixes such as fleet/a and fleet/a17/
 	unknownFields protoimpl.UnknownFields
@@ -539,6 +558,24 @@ func (x *AccessCall) GetRenewers() *Renewers {
 	return nil
 }
 
+func (x *AccessCall) GetRelabel() *Relabel {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_Relabel); ok {
+			return x.Relabel
+		}
+	}
+	return nil
+}
+
+func (x *AccessCall) GetTokenNames() *TokenNames {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_TokenNames); ok {
+			return x.TokenNames
+		}
+	}
+	return nil
+}
+
 func (x *AccessCall) GetKeepApart() bool {
 	if x != nil {
 		return x.KeepApart
@@ -602,6 +639,14 @@ type AccessCall_Renewers struct {
 	Renewers *Renewers `protobuf:"bytes,666,opt,name=renewers,proto3,oneof"`
 }
 
+type AccessCall_Relabel struct {
+	Relabel *Relabel `protobuf:"bytes,1800,opt,name=relabel,proto3,oneof"`
+}
+
+type AccessCall_TokenNames struct {
+	TokenNames *TokenNames `protobuf:"bytes,1801,opt,name=token_names,json=tokenNames,proto3,oneof"`
+}
+
 func (*AccessCall_LookUp) isAccessCall_Call() {}
 
 func (*AccessCall_Page_) isAccessCall_Call() {}
@@ -628,6 +673,10 @@ func (*AccessCall_Grace) isAccessCall_Call() {}
 
 func (*AccessCall_Renewers) isAccessCall_Call() {}
 
+func (*AccessCall_Relabel) isAccessCall_Call() {}
+
+func (*AccessCall_TokenNames) isAccessCall_Call() {}
+
 type AccessReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         *AccessState           `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"` // The answer is at least as new as this.
@@ -637,7 +686,8 @@ type AccessReply struct {
 	Prefix        string                 `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`                        // answers cut_by
 	Tokens        []*TokenState          `protobuf:"bytes,660,rep,name=tokens,proto3" json:"tokens,omitempty"`                      // by rising ID
 	Issuer        *IssuerState           `protobuf:"bytes,661,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	Ca            []byte                 `protobuf:"bytes,662,opt,name=ca,proto3" json:"ca,omitempty"` // the public key of the node's CA
+	Ca            []byte                 `protobuf:"bytes,662,opt,name=ca,proto3" json:"ca,omitempty"`                 // the public key of the node's CA
+	Overtaken     bool                   `protobuf:"varint,1800,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // The relabel has had no effect.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,11 +778,19 @@ func (x *AccessReply) GetCa() []byte {
 	return nil
 }
 
+func (x *AccessReply) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 type AccessChange_Revocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // It ends the certificates that carry a lower one.
-	Unsure        bool                   `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"` // The first release made it, and may have readmitted the names without a record.
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`        // It ends the certificates that carry a lower one.
+	Unsure        bool                   `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`        // The first release made it, and may have readmitted the names without a record.
+	Replaces      bool                   `protobuf:"varint,1800,opt,name=replaces,proto3" json:"replaces,omitempty"` // A token that replaces the name has been used, or may have been. Any other revocation ends such tokens.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +842,13 @@ func (x *AccessChange_Revocation) GetNumber() uint64 {
 func (x *AccessChange_Revocation) GetUnsure() bool {
 	if x != nil {
 		return x.Unsure
+	}
+	return false
+}
+
+func (x *AccessChange_Revocation) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
 	}
 	return false
 }
@@ -1079,8 +1144,7 @@ const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
 	"ledgerlock\x1a\rcluster.proto\x1a\n" +
-	"join.proto\x1a\x0eregister.proto\"\xf4\n" +
-	"\n" +
+	"join.proto\x1a\flabels.proto\x1a\x0eregister.proto\"\xfb\v\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x17\n" +
@@ -1109,12 +1173,16 @@ const file_access_proto_rawDesc = "" +
 	"\x0fretired_issuers\x18\x98\x05 \x03(\fR\x0eretiredIssuers\x12(\n" +
 	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceR\x05grace\x121\n" +
 	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersR\brenewers\x12\"\n" +
-	"\fconnected_ca\x18\x9b\x05 \x01(\fR\vconnectedCa\x1aR\n" +
+	"\fconnected_ca\x18\x9b\x05 \x01(\fR\vconnectedCa\x12.\n" +
+	"\x06labels\x18\x88\x0e \x03(\v2\x15.ledgerlock.LabellingR\x06labels\x128\n" +
+	"\vtoken_names\x18\x89\x0e \x01(\v2\x16.ledgerlock.TokenNamesR\n" +
+	"tokenNames\x1ao\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06unsure\x18\x03 \x01(\bR\x06unsure\x1aL\n" +
+	"\x06unsure\x18\x03 \x01(\bR\x06unsure\x12\x1b\n" +
+	"\breplaces\x18\x88\x0e \x01(\bR\breplaces\x1aL\n" +
 	"\n" +
 	"Retentions\x12\x1f\n" +
 	"\vcontents_ms\x18\x01 \x01(\x03R\n" +
@@ -1136,7 +1204,7 @@ const file_access_proto_rawDesc = "" +
 	"\x03Act\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12+\n" +
-	"\adetails\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\adetails\"\xc0\x06\n" +
+	"\adetails\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\adetails\"\xae\a\n" +
 	"\n" +
 	"AccessCall\x127\n" +
 	"\alook_up\x18\x01 \x01(\v2\x1c.ledgerlock.AccessCall.NamesH\x00R\x06lookUp\x121\n" +
@@ -1151,7 +1219,10 @@ const file_access_proto_rawDesc = "" +
 	"\x0ereplace_issuer\x18\x97\x05 \x01(\fH\x00R\rreplaceIssuer\x125\n" +
 	"\x15retire_issuers_before\x18\x98\x05 \x01(\fH\x00R\x13retireIssuersBefore\x12*\n" +
 	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceH\x00R\x05grace\x123\n" +
-	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersH\x00R\brenewers\x12\x1e\n" +
+	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersH\x00R\brenewers\x120\n" +
+	"\arelabel\x18\x88\x0e \x01(\v2\x13.ledgerlock.RelabelH\x00R\arelabel\x12:\n" +
+	"\vtoken_names\x18\x89\x0e \x01(\v2\x16.ledgerlock.TokenNamesH\x00R\n" +
+	"tokenNames\x12\x1e\n" +
 	"\n" +
 	"keep_apart\x18\x9b\x05 \x01(\bR\tkeepApart\x1a\x1d\n" +
 	"\x05Names\x12\x14\n" +
@@ -1163,7 +1234,7 @@ const file_access_proto_rawDesc = "" +
 	"\aChanges\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\bas_known\x18\x02 \x01(\bR\aasKnownB\x06\n" +
-	"\x04call\"\xb5\x02\n" +
+	"\x04call\"\xd4\x02\n" +
 	"\vAccessReply\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.ledgerlock.AccessStateR\x05state\x122\n" +
 	"\aentries\x18\x02 \x01(\v2\x18.ledgerlock.AccessChangeR\aentries\x12\x1d\n" +
@@ -1173,7 +1244,8 @@ const file_access_proto_rawDesc = "" +
 	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12/\n" +
 	"\x06tokens\x18\x94\x05 \x03(\v2\x16.ledgerlock.TokenStateR\x06tokens\x120\n" +
 	"\x06issuer\x18\x95\x05 \x01(\v2\x17.ledgerlock.IssuerStateR\x06issuer\x12\x0f\n" +
-	"\x02ca\x18\x96\x05 \x01(\fR\x02caB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x02ca\x18\x96\x05 \x01(\fR\x02ca\x12\x1d\n" +
+	"\tovertaken\x18\x88\x0e \x01(\bR\tovertakenB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_access_proto_rawDescOnce sync.Once
@@ -1208,9 +1280,12 @@ var file_access_proto_goTypes = []any{
 	(*Certified)(nil),                  // 15: ledgerlock.Certified
 	(*Grace)(nil),                      // 16: ledgerlock.Grace
 	(*Renewers)(nil),                   // 17: ledgerlock.Renewers
-	(*AccessState)(nil),                // 18: ledgerlock.AccessState
-	(*TokenState)(nil),                 // 19: ledgerlock.TokenState
-	(*IssuerState)(nil),                // 20: ledgerlock.IssuerState
+	(*Labelling)(nil),                  // 18: ledgerlock.Labelling
+	(*TokenNames)(nil),                 // 19: ledgerlock.TokenNames
+	(*Relabel)(nil),                    // 20: ledgerlock.Relabel
+	(*AccessState)(nil),                // 21: ledgerlock.AccessState
+	(*TokenState)(nil),                 // 22: ledgerlock.TokenState
+	(*IssuerState)(nil),                // 23: ledgerlock.IssuerState
 }
 var file_access_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.AccessChange.event:type_name -> ledgerlock.AccessChange.Event
@@ -1226,23 +1301,27 @@ var file_access_proto_depIdxs = []int32{
 	15, // 10: ledgerlock.AccessChange.certified:type_name -> ledgerlock.Certified
 	16, // 11: ledgerlock.AccessChange.grace:type_name -> ledgerlock.Grace
 	17, // 12: ledgerlock.AccessChange.renewers:type_name -> ledgerlock.Renewers
-	12, // 13: ledgerlock.Act.details:type_name -> ledgerlock.Value
-	8,  // 14: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
-	9,  // 15: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
-	10, // 16: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
-	1,  // 17: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
-	14, // 18: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
-	16, // 19: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
-	17, // 20: ledgerlock.AccessCall.renewers:type_name -> ledgerlock.Renewers
-	18, // 21: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
-	1,  // 22: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
-	19, // 23: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
-	20, // 24: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 13: ledgerlock.AccessChange.labels:type_name -> ledgerlock.Labelling
+	19, // 14: ledgerlock.AccessChange.token_names:type_name -> ledgerlock.TokenNames
+	12, // 15: ledgerlock.Act.details:type_name -> ledgerlock.Value
+	8,  // 16: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
+	9,  // 17: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
+	10, // 18: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
+	1,  // 19: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
+	14, // 20: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
+	16, // 21: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
+	17, // 22: ledgerlock.AccessCall.renewers:type_name -> ledgerlock.Renewers
+	20, // 23: ledgerlock.AccessCall.relabel:type_name -> ledgerlock.Relabel
+	19, // 24: ledgerlock.AccessCall.token_names:type_name -> ledgerlock.TokenNames
+	21, // 25: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
+	1,  // 26: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
+	22, // 27: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
+	23, // 28: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_access_proto_init() }
@@ -1252,6 +1331,7 @@ func file_access_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_join_proto_init()
+	file_labels_proto_init()
 	file_register_proto_init()
 	file_access_proto_msgTypes[2].OneofWrappers = []any{
 		(*AccessCall_LookUp)(nil),
@@ -1267,6 +1347,8 @@ func file_access_proto_init() {
 		(*AccessCall_RetireIssuersBefore)(nil),
 		(*AccessCall_Grace)(nil),
 		(*AccessCall_Renewers)(nil),
+		(*AccessCall_Relabel)(nil),
+		(*AccessCall_TokenNames)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -27,6 +27,7 @@ func (m *AccessChange_Revocation) CloneVT() *AccessChange_Revocation {
 	r := new(AccessChange_Revocation)
 	r.Number = m.Number
 	r.Unsure = m.Unsure
+	r.Replaces = m.Replaces
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -110,6 +111,7 @@ func (m *AccessChange) CloneVT() *AccessChange {
 	r.Token = m.Token.CloneVT()
 	r.Grace = m.Grace.CloneVT()
 	r.Renewers = m.Renewers.CloneVT()
+	r.TokenNames = m.TokenNames.CloneVT()
 	if rhs := m.Previous; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -185,6 +187,13 @@ func (m *AccessChange) CloneVT() *AccessChange {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ConnectedCa = tmpBytes
+	}
+	if rhs := m.Labels; rhs != nil {
+		tmpContainer := make([]*Labelling, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Labels = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -425,6 +434,24 @@ func (m *AccessCall_Renewers) CloneVT() isAccessCall_Call {
 	return r
 }
 
+func (m *AccessCall_Relabel) CloneVT() isAccessCall_Call {
+	if m == nil {
+		return (*AccessCall_Relabel)(nil)
+	}
+	r := new(AccessCall_Relabel)
+	r.Relabel = m.Relabel.CloneVT()
+	return r
+}
+
+func (m *AccessCall_TokenNames) CloneVT() isAccessCall_Call {
+	if m == nil {
+		return (*AccessCall_TokenNames)(nil)
+	}
+	r := new(AccessCall_TokenNames)
+	r.TokenNames = m.TokenNames.CloneVT()
+	return r
+}
+
 func (m *AccessReply) CloneVT() *AccessReply {
 	if m == nil {
 		return (*AccessReply)(nil)
@@ -435,6 +462,7 @@ func (m *AccessReply) CloneVT() *AccessReply {
 	r.MoreAfter = m.MoreAfter
 	r.Prefix = m.Prefix
 	r.Issuer = m.Issuer.CloneVT()
+	r.Overtaken = m.Overtaken
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -486,6 +514,9 @@ func (this *AccessChange_Revocation) EqualVT(that *AccessChange_Revocation) bool
 		return false
 	}
 	if this.Unsure != that.Unsure {
+		return false
+	}
+	if this.Replaces != that.Replaces {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -726,6 +757,26 @@ func (this *AccessChange) EqualVT(that *AccessChange) bool {
 		return false
 	}
 	if string(this.ConnectedCa) != string(that.ConnectedCa) {
+		return false
+	}
+	if len(this.Labels) != len(that.Labels) {
+		return false
+	}
+	for i, vx := range this.Labels {
+		vy := that.Labels[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Labelling{}
+			}
+			if q == nil {
+				q = &Labelling{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.TokenNames.EqualVT(that.TokenNames) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1155,6 +1206,56 @@ func (this *AccessCall_Renewers) EqualVT(thatIface isAccessCall_Call) bool {
 	return true
 }
 
+func (this *AccessCall_Relabel) EqualVT(thatIface isAccessCall_Call) bool {
+	that, ok := thatIface.(*AccessCall_Relabel)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Relabel, that.Relabel; p != q {
+		if p == nil {
+			p = &Relabel{}
+		}
+		if q == nil {
+			q = &Relabel{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *AccessCall_TokenNames) EqualVT(thatIface isAccessCall_Call) bool {
+	that, ok := thatIface.(*AccessCall_TokenNames)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TokenNames, that.TokenNames; p != q {
+		if p == nil {
+			p = &TokenNames{}
+		}
+		if q == nil {
+			q = &TokenNames{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *AccessReply) EqualVT(that *AccessReply) bool {
 	if this == that {
 		return true
@@ -1205,6 +1306,9 @@ func (this *AccessReply) EqualVT(that *AccessReply) bool {
 	if string(this.Ca) != string(that.Ca) {
 		return false
 	}
+	if this.Overtaken != that.Overtaken {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1244,6 +1348,18 @@ func (m *AccessChange_Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replaces {
+		i--
+		if m.Replaces {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Unsure {
 		i--
@@ -1418,6 +1534,32 @@ func (m *AccessChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenNames != nil {
+		size, err := m.TokenNames.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xca
+	}
+	if len(m.Labels) > 0 {
+		for iNdEx := len(m.Labels) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Labels[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x70
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if len(m.ConnectedCa) > 0 {
 		i -= len(m.ConnectedCa)
@@ -2174,6 +2316,60 @@ func (m *AccessCall_Renewers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *AccessCall_Relabel) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessCall_Relabel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Relabel != nil {
+		size, err := m.Relabel.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *AccessCall_TokenNames) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessCall_TokenNames) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TokenNames != nil {
+		size, err := m.TokenNames.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xca
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
 func (m *AccessReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2203,6 +2399,18 @@ func (m *AccessReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Overtaken {
+		i--
+		if m.Overtaken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Ca) > 0 {
 		i -= len(m.Ca)
@@ -2302,6 +2510,9 @@ func (m *AccessChange_Revocation) SizeVT() (n int) {
 	}
 	if m.Unsure {
 		n += 2
+	}
+	if m.Replaces {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2462,6 +2673,16 @@ func (m *AccessChange) SizeVT() (n int) {
 	}
 	l = len(m.ConnectedCa)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Labels) > 0 {
+		for _, e := range m.Labels {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.TokenNames != nil {
+		l = m.TokenNames.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2718,6 +2939,34 @@ func (m *AccessCall_Renewers) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *AccessCall_Relabel) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Relabel != nil {
+		l = m.Relabel.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *AccessCall_TokenNames) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TokenNames != nil {
+		l = m.TokenNames.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *AccessReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2759,6 +3008,9 @@ func (m *AccessReply) SizeVT() (n int) {
 	l = len(m.Ca)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Overtaken {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2868,6 +3120,26 @@ func (m *AccessChange_Revocation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unsure = bool(v != 0)
+		case 1800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replaces = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3937,6 +4209,76 @@ func (m *AccessChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ConnectedCa = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 1800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Labels = append(m.Labels, &Labelling{})
+			if err := m.Labels[len(m.Labels)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1801:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenNames", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TokenNames == nil {
+				m.TokenNames = &TokenNames{}
+			}
+			if err := m.TokenNames.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4964,6 +5306,88 @@ func (m *AccessCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepApart = bool(v != 0)
+		case 1800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relabel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Call.(*AccessCall_Relabel); ok {
+				if err := oneof.Relabel.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Relabel{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Call = &AccessCall_Relabel{Relabel: v}
+			}
+			iNdEx = postIndex
+		case 1801:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenNames", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Call.(*AccessCall_TokenNames); ok {
+				if err := oneof.TokenNames.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TokenNames{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Call = &AccessCall_TokenNames{TokenNames: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5291,6 +5715,26 @@ func (m *AccessReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Ca = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 1800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overtaken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

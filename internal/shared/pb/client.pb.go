@@ -674,6 +674,7 @@ type Request struct {
 	//	*Request_Watch
 	//	*Request_Unwatch
 	//	*Request_Contacts
+	//	*Request_Labels
 	//	*Request_ShowProof
 	//	*Request_Acknowledge
 	//	*Request_Ticket
@@ -1042,6 +1043,15 @@ func (x *Request) GetContacts() *ContactsCall {
 	return nil
 }
 
+func (x *Request) GetLabels() *LabelsCall {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Labels); ok {
+			return x.Labels
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetShowProof() *Proof {
 	if x != nil {
 		if x, ok := x.Call.(*Request_ShowProof); ok {
@@ -1292,6 +1302,10 @@ type Request_Contacts struct {
 	Contacts *ContactsCall `protobuf:"bytes,710,opt,name=contacts,proto3,oneof"`
 }
 
+type Request_Labels struct {
+	Labels *LabelsCall `protobuf:"bytes,1800,opt,name=labels,proto3,oneof"`
+}
+
 type Request_ShowProof struct {
 	ShowProof *Proof `protobuf:"bytes,330,opt,name=show_proof,json=showProof,proto3,oneof"` // an exported proof, for a node that wants_proofs; the reply is empty
 }
@@ -1405,6 +1419,8 @@ func (*Request_Watch) isRequest_Call() {}
 func (*Request_Unwatch) isRequest_Call() {}
 
 func (*Request_Contacts) isRequest_Call() {}
+
+func (*Request_Labels) isRequest_Call() {}
 
 func (*Request_ShowProof) isRequest_Call() {}
 
@@ -2206,6 +2222,7 @@ type Reply struct {
 	LevelInUse           uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`       // answers a Ping
 	Followed             *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
 	Contacts             *Contacts      `protobuf:"bytes,710,opt,name=contacts,proto3" json:"contacts,omitempty"`
+	Labels               *LabelPage     `protobuf:"bytes,1800,opt,name=labels,proto3" json:"labels,omitempty"`
 	ClusterStatus        *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
 	NodeStatus           *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	WantsProofs          bool           `protobuf:"varint,330,opt,name=wants_proofs,json=wantsProofs,proto3" json:"wants_proofs,omitempty"` // in a notice: the node waits for an admin's word, and asks for the client's latest proof of each shard
@@ -2502,6 +2519,13 @@ func (x *Reply) GetFollowed() *Followed {
 func (x *Reply) GetContacts() *Contacts {
 	if x != nil {
 		return x.Contacts
+	}
+	return nil
+}
+
+func (x *Reply) GetLabels() *LabelPage {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -3128,7 +3152,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\x9f\x06\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\flabels.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\x9f\x06\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -3182,7 +3206,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa8\x15\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xdb\x15\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -3229,7 +3253,8 @@ const file_client_proto_rawDesc = "" +
 	"\x04list\x18\x0e \x01(\v2\x10.ledgerlock.ListH\x00R\x04list\x12)\n" +
 	"\x05watch\x18\x0f \x01(\v2\x11.ledgerlock.WatchH\x00R\x05watch\x12/\n" +
 	"\aunwatch\x18( \x01(\v2\x13.ledgerlock.UnwatchH\x00R\aunwatch\x127\n" +
-	"\bcontacts\x18\xc6\x05 \x01(\v2\x18.ledgerlock.ContactsCallH\x00R\bcontacts\x123\n" +
+	"\bcontacts\x18\xc6\x05 \x01(\v2\x18.ledgerlock.ContactsCallH\x00R\bcontacts\x121\n" +
+	"\x06labels\x18\x88\x0e \x01(\v2\x16.ledgerlock.LabelsCallH\x00R\x06labels\x123\n" +
 	"\n" +
 	"show_proof\x18\xca\x02 \x01(\v2\x11.ledgerlock.ProofH\x00R\tshowProof\x12<\n" +
 	"\vacknowledge\x18\xf2\x02 \x01(\v2\x17.ledgerlock.AcknowledgeH\x00R\vacknowledge\x121\n" +
@@ -3317,7 +3342,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xd5\x12\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\x85\x13\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3357,7 +3382,8 @@ const file_client_proto_rawDesc = "" +
 	"\flevel_in_use\x18\x90\x03 \x01(\rR\n" +
 	"levelInUse\x120\n" +
 	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x121\n" +
-	"\bcontacts\x18\xc6\x05 \x01(\v2\x14.ledgerlock.ContactsR\bcontacts\x12@\n" +
+	"\bcontacts\x18\xc6\x05 \x01(\v2\x14.ledgerlock.ContactsR\bcontacts\x12.\n" +
+	"\x06labels\x18\x88\x0e \x01(\v2\x15.ledgerlock.LabelPageR\x06labels\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x12\"\n" +
@@ -3495,37 +3521,39 @@ var file_client_proto_goTypes = []any{
 	(*Watch)(nil),              // 28: ledgerlock.Watch
 	(*Unwatch)(nil),            // 29: ledgerlock.Unwatch
 	(*ContactsCall)(nil),       // 30: ledgerlock.ContactsCall
-	(*Acknowledge)(nil),        // 31: ledgerlock.Acknowledge
-	(*TicketCall)(nil),         // 32: ledgerlock.TicketCall
-	(*Follow)(nil),             // 33: ledgerlock.Follow
-	(*ClusterStatusCall)(nil),  // 34: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),         // 35: ledgerlock.RotateKeys
-	(*MapChange)(nil),          // 36: ledgerlock.MapChange
-	(*UseRoot)(nil),            // 37: ledgerlock.UseRoot
-	(*Resume)(nil),             // 38: ledgerlock.Resume
-	(*AccessCall)(nil),         // 39: ledgerlock.AccessCall
-	(*ReadRecords)(nil),        // 40: ledgerlock.ReadRecords
-	(*ReadControl)(nil),        // 41: ledgerlock.ReadControl
-	(*NodeStatusCall)(nil),     // 42: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),       // 43: ledgerlock.EvidenceCall
-	(*Keyring)(nil),            // 44: ledgerlock.Keyring
-	(*ControlCall)(nil),        // 45: ledgerlock.ControlCall
-	(*Retention)(nil),          // 46: ledgerlock.Retention
-	(*Release)(nil),            // 47: ledgerlock.Release
-	(*Restate)(nil),            // 48: ledgerlock.Restate
-	(*Acknowledgements)(nil),   // 49: ledgerlock.Acknowledgements
-	(*Versions)(nil),           // 50: ledgerlock.Versions
-	(*Acknowledged)(nil),       // 51: ledgerlock.Acknowledged
-	(*Listing)(nil),            // 52: ledgerlock.Listing
-	(*Followed)(nil),           // 53: ledgerlock.Followed
-	(*Contacts)(nil),           // 54: ledgerlock.Contacts
-	(*ClusterStatus)(nil),      // 55: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),         // 56: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),         // 57: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),       // 58: ledgerlock.NodeEvidence
-	(*ControlState)(nil),       // 59: ledgerlock.ControlState
-	(*AccessReply)(nil),        // 60: ledgerlock.AccessReply
-	(*Ticket)(nil),             // 61: ledgerlock.Ticket
+	(*LabelsCall)(nil),         // 31: ledgerlock.LabelsCall
+	(*Acknowledge)(nil),        // 32: ledgerlock.Acknowledge
+	(*TicketCall)(nil),         // 33: ledgerlock.TicketCall
+	(*Follow)(nil),             // 34: ledgerlock.Follow
+	(*ClusterStatusCall)(nil),  // 35: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),         // 36: ledgerlock.RotateKeys
+	(*MapChange)(nil),          // 37: ledgerlock.MapChange
+	(*UseRoot)(nil),            // 38: ledgerlock.UseRoot
+	(*Resume)(nil),             // 39: ledgerlock.Resume
+	(*AccessCall)(nil),         // 40: ledgerlock.AccessCall
+	(*ReadRecords)(nil),        // 41: ledgerlock.ReadRecords
+	(*ReadControl)(nil),        // 42: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),     // 43: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),       // 44: ledgerlock.EvidenceCall
+	(*Keyring)(nil),            // 45: ledgerlock.Keyring
+	(*ControlCall)(nil),        // 46: ledgerlock.ControlCall
+	(*Retention)(nil),          // 47: ledgerlock.Retention
+	(*Release)(nil),            // 48: ledgerlock.Release
+	(*Restate)(nil),            // 49: ledgerlock.Restate
+	(*Acknowledgements)(nil),   // 50: ledgerlock.Acknowledgements
+	(*Versions)(nil),           // 51: ledgerlock.Versions
+	(*Acknowledged)(nil),       // 52: ledgerlock.Acknowledged
+	(*Listing)(nil),            // 53: ledgerlock.Listing
+	(*Followed)(nil),           // 54: ledgerlock.Followed
+	(*Contacts)(nil),           // 55: ledgerlock.Contacts
+	(*LabelPage)(nil),          // 56: ledgerlock.LabelPage
+	(*ClusterStatus)(nil),      // 57: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 58: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 59: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 60: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 61: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 62: ledgerlock.AccessReply
+	(*Ticket)(nil),             // 63: ledgerlock.Ticket
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -3549,65 +3577,67 @@ var file_client_proto_depIdxs = []int32{
 	28, // 18: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
 	29, // 19: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
 	30, // 20: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
-	19, // 21: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	31, // 22: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	32, // 23: ledgerlock.Request.ticket:type_name -> ledgerlock.TicketCall
-	33, // 24: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	34, // 25: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	35, // 26: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	36, // 27: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	37, // 28: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	38, // 29: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	39, // 30: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	40, // 31: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	41, // 32: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
-	42, // 33: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	43, // 34: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	44, // 35: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	45, // 36: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	9,  // 37: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	10, // 38: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	46, // 39: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	47, // 40: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	48, // 41: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	49, // 42: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	25, // 43: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
-	5,  // 44: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	6,  // 45: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	6,  // 46: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	13, // 47: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	6,  // 48: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	6,  // 49: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	5,  // 50: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	28, // 51: ledgerlock.Read.stands_for:type_name -> ledgerlock.Watch
-	1,  // 52: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	19, // 53: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	5,  // 54: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	6,  // 55: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	6,  // 56: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
-	20, // 57: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	21, // 58: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	22, // 59: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	50, // 60: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	51, // 61: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	52, // 62: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	53, // 63: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	54, // 64: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	55, // 65: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	56, // 66: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	57, // 67: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	58, // 68: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	59, // 69: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	60, // 70: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 71: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	61, // 72: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
-	2,  // 73: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
-	12, // 74: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	31, // 21: ledgerlock.Request.labels:type_name -> ledgerlock.LabelsCall
+	19, // 22: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	32, // 23: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	33, // 24: ledgerlock.Request.ticket:type_name -> ledgerlock.TicketCall
+	34, // 25: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	35, // 26: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	36, // 27: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	37, // 28: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	38, // 29: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	39, // 30: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	40, // 31: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	41, // 32: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	42, // 33: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	43, // 34: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	44, // 35: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	45, // 36: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	46, // 37: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	9,  // 38: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	10, // 39: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	47, // 40: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	48, // 41: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	49, // 42: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	50, // 43: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	25, // 44: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
+	5,  // 45: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	6,  // 46: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	6,  // 47: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	13, // 48: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	6,  // 49: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	6,  // 50: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	5,  // 51: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	28, // 52: ledgerlock.Read.stands_for:type_name -> ledgerlock.Watch
+	1,  // 53: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	19, // 54: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	5,  // 55: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	6,  // 56: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	6,  // 57: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
+	20, // 58: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	21, // 59: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	22, // 60: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	51, // 61: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	52, // 62: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	53, // 63: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	54, // 64: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	55, // 65: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	56, // 66: ledgerlock.Reply.labels:type_name -> ledgerlock.LabelPage
+	57, // 67: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	58, // 68: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	59, // 69: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	60, // 70: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	61, // 71: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	62, // 72: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 73: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	63, // 74: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
+	2,  // 75: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
+	12, // 76: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3622,6 +3652,7 @@ func file_client_proto_init() {
 	file_storage_proto_init()
 	file_watch_proto_init()
 	file_identity_proto_init()
+	file_labels_proto_init()
 	file_notice_proto_init()
 	file_records_proto_init()
 	file_resume_proto_init()
@@ -3639,6 +3670,7 @@ func file_client_proto_init() {
 		(*Request_Watch)(nil),
 		(*Request_Unwatch)(nil),
 		(*Request_Contacts)(nil),
+		(*Request_Labels)(nil),
 		(*Request_ShowProof)(nil),
 		(*Request_Acknowledge)(nil),
 		(*Request_Ticket)(nil),

@@ -313,6 +313,15 @@ func (m *Request_Contacts) CloneVT() isRequest_Call {
 	return r
 }
 
+func (m *Request_Labels) CloneVT() isRequest_Call {
+	if m == nil {
+		return (*Request_Labels)(nil)
+	}
+	r := new(Request_Labels)
+	r.Labels = m.Labels.CloneVT()
+	return r
+}
+
 func (m *Request_ShowProof) CloneVT() isRequest_Call {
 	if m == nil {
 		return (*Request_ShowProof)(nil)
@@ -811,6 +820,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.LevelInUse = m.LevelInUse
 	r.Followed = m.Followed.CloneVT()
 	r.Contacts = m.Contacts.CloneVT()
+	r.Labels = m.Labels.CloneVT()
 	r.ClusterStatus = m.ClusterStatus.CloneVT()
 	r.NodeStatus = m.NodeStatus.CloneVT()
 	r.WantsProofs = m.WantsProofs
@@ -2183,6 +2193,31 @@ func (this *Request_Ticket) EqualVT(thatIface isRequest_Call) bool {
 	return true
 }
 
+func (this *Request_Labels) EqualVT(thatIface isRequest_Call) bool {
+	that, ok := thatIface.(*Request_Labels)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Labels, that.Labels; p != q {
+		if p == nil {
+			p = &LabelsCall{}
+		}
+		if q == nil {
+			q = &LabelsCall{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Ping) EqualVT(that *Ping) bool {
 	if this == that {
 		return true
@@ -2706,6 +2741,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.UnderWay != that.UnderWay {
+		return false
+	}
+	if !this.Labels.EqualVT(that.Labels) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4475,6 +4513,33 @@ func (m *Request_Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_Labels) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Labels) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Labels != nil {
+		size, err := m.Labels.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Ping) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5181,6 +5246,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Labels != nil {
+		size, err := m.Labels.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.UnderWay {
 		i--
@@ -6856,6 +6933,20 @@ func (m *Request_Ticket) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_Labels) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Labels != nil {
+		l = m.Labels.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Ping) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7318,6 +7409,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.UnderWay {
 		n += 3
+	}
+	if m.Labels != nil {
+		l = m.Labels.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10524,6 +10619,47 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_Ticket{Ticket: v}
 			}
 			iNdEx = postIndex
+		case 1800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Call.(*Request_Labels); ok {
+				if err := oneof.Labels.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LabelsCall{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Call = &Request_Labels{Labels: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13694,6 +13830,42 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnderWay = bool(v != 0)
+		case 1800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Labels == nil {
+				m.Labels = &LabelPage{}
+			}
+			if err := m.Labels.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

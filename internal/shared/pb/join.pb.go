@@ -107,6 +107,11 @@ type Token struct {
 	// The node sets these if a named admin has made it. Revoking that admin ends it.
 	Admin         string `protobuf:"bytes,9,opt,name=admin,proto3" json:"admin,omitempty"`
 	AdminEnrolled uint64 `protobuf:"varint,10,opt,name=admin_enrolled,json=adminEnrolled,proto3" json:"admin_enrolled,omitempty"`
+	// These need feature level 4.
+	Labels        string `protobuf:"bytes,1800,opt,name=labels,proto3" json:"labels,omitempty"`      // a label.Set, of which a name that joins gets those whose keys it lacks
+	Name          string `protobuf:"bytes,1801,opt,name=name,proto3" json:"name,omitempty"`          // if set, the only one that may join
+	Listed        uint64 `protobuf:"varint,1802,opt,name=listed,proto3" json:"listed,omitempty"`     // if not 0, how many names its TokenNames have. No other may join.
+	Replaces      uint64 `protobuf:"varint,1803,opt,name=replaces,proto3" json:"replaces,omitempty"` // if not 0, the number of the revocation by which its use ends the name's earlier keys
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +216,87 @@ func (x *Token) GetAdminEnrolled() uint64 {
 	return 0
 }
 
+func (x *Token) GetLabels() string {
+	if x != nil {
+		return x.Labels
+	}
+	return ""
+}
+
+func (x *Token) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Token) GetListed() uint64 {
+	if x != nil {
+		return x.Listed
+	}
+	return 0
+}
+
+func (x *Token) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+// TokenNames is a part of the list of names to which a token is limited.
+type TokenNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // its ID
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenNames) Reset() {
+	*x = TokenNames{}
+	mi := &file_join_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenNames) ProtoMessage() {}
+
+func (x *TokenNames) ProtoReflect() protoreflect.Message {
+	mi := &file_join_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenNames.ProtoReflect.Descriptor instead.
+func (*TokenNames) Descriptor() ([]byte, []int) {
+	return file_join_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TokenNames) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *TokenNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type TokenState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Token           *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -223,7 +309,7 @@ type TokenState struct {
 
 func (x *TokenState) Reset() {
 	*x = TokenState{}
-	mi := &file_join_proto_msgTypes[2]
+	mi := &file_join_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +321,7 @@ func (x *TokenState) String() string {
 func (*TokenState) ProtoMessage() {}
 
 func (x *TokenState) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[2]
+	mi := &file_join_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +334,7 @@ func (x *TokenState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenState.ProtoReflect.Descriptor instead.
 func (*TokenState) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{2}
+	return file_join_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TokenState) GetToken() *Token {
@@ -281,22 +367,23 @@ func (x *TokenState) GetEndedByRotation() bool {
 
 // Certified is some names with the same terms, each with a key that the online issuer may certify from now on.
 type Certified struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *Enrolment             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"` // one for each name; see pki.ClientKey
-	Ca            []byte                 `protobuf:"bytes,3,opt,name=ca,proto3" json:"ca,omitempty"`     // They count as clients of the CA with this key.
-	TermMs        int64                  `protobuf:"varint,4,opt,name=term_ms,json=termMs,proto3" json:"term_ms,omitempty"`
-	Token         string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`                           // the ID of the one with which these keys have joined, now or earlier
-	Joins         bool                   `protobuf:"varint,6,opt,name=joins,proto3" json:"joins,omitempty"`                          // Each name joins here, and takes a use of that token. Otherwise it renews.
-	Consents      [][]byte               `protobuf:"bytes,7,rep,name=consents,proto3" json:"consents,omitempty"`                     // with joins, one for each name: the token's signature, and then the key in DER
-	InTransit     bool                   `protobuf:"varint,8,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"` // From level 3 on: the keys come from the former CA, and their holders may not have the new certificates.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Terms           *Enrolment             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	Keys            [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"` // one for each name; see pki.ClientKey
+	Ca              []byte                 `protobuf:"bytes,3,opt,name=ca,proto3" json:"ca,omitempty"`     // They count as clients of the CA with this key.
+	TermMs          int64                  `protobuf:"varint,4,opt,name=term_ms,json=termMs,proto3" json:"term_ms,omitempty"`
+	Token           string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`                                                  // the ID of the one with which these keys have joined, now or earlier
+	Joins           bool                   `protobuf:"varint,6,opt,name=joins,proto3" json:"joins,omitempty"`                                                 // Each name joins here, and takes a use of that token. Otherwise it renews.
+	Consents        [][]byte               `protobuf:"bytes,7,rep,name=consents,proto3" json:"consents,omitempty"`                                            // with joins, one for each name: the token's signature, and then the key in DER
+	InTransit       bool                   `protobuf:"varint,8,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`                        // From level 3 on: the keys come from the former CA, and their holders may not have the new certificates.
+	ReplacesUntilMs int64                  `protobuf:"varint,1800,opt,name=replaces_until_ms,json=replacesUntilMs,proto3" json:"replaces_until_ms,omitempty"` // With joins, and if not 0: the names' earlier keys end here, and this is the token's expiry.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Certified) Reset() {
 	*x = Certified{}
-	mi := &file_join_proto_msgTypes[3]
+	mi := &file_join_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +395,7 @@ func (x *Certified) String() string {
 func (*Certified) ProtoMessage() {}
 
 func (x *Certified) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[3]
+	mi := &file_join_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +408,7 @@ func (x *Certified) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certified.ProtoReflect.Descriptor instead.
 func (*Certified) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{3}
+	return file_join_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Certified) GetTerms() *Enrolment {
@@ -380,6 +467,13 @@ func (x *Certified) GetInTransit() bool {
 	return false
 }
 
+func (x *Certified) GetReplacesUntilMs() int64 {
+	if x != nil {
+		return x.ReplacesUntilMs
+	}
+	return 0
+}
+
 // Grace is how long after its expiry a certificate may be renewed.
 type Grace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -391,7 +485,7 @@ type Grace struct {
 
 func (x *Grace) Reset() {
 	*x = Grace{}
-	mi := &file_join_proto_msgTypes[4]
+	mi := &file_join_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +497,7 @@ func (x *Grace) String() string {
 func (*Grace) ProtoMessage() {}
 
 func (x *Grace) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[4]
+	mi := &file_join_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +510,7 @@ func (x *Grace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grace.ProtoReflect.Descriptor instead.
 func (*Grace) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{4}
+	return file_join_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grace) GetMs() int64 {
@@ -444,7 +538,7 @@ type Renewers struct {
 
 func (x *Renewers) Reset() {
 	*x = Renewers{}
-	mi := &file_join_proto_msgTypes[5]
+	mi := &file_join_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +550,7 @@ func (x *Renewers) String() string {
 func (*Renewers) ProtoMessage() {}
 
 func (x *Renewers) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[5]
+	mi := &file_join_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +563,7 @@ func (x *Renewers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewers.ProtoReflect.Descriptor instead.
 func (*Renewers) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{5}
+	return file_join_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Renewers) GetPatterns() []string {
@@ -497,7 +591,7 @@ type IssuerKey struct {
 
 func (x *IssuerKey) Reset() {
 	*x = IssuerKey{}
-	mi := &file_join_proto_msgTypes[6]
+	mi := &file_join_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +603,7 @@ func (x *IssuerKey) String() string {
 func (*IssuerKey) ProtoMessage() {}
 
 func (x *IssuerKey) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[6]
+	mi := &file_join_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +616,7 @@ func (x *IssuerKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerKey.ProtoReflect.Descriptor instead.
 func (*IssuerKey) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{6}
+	return file_join_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IssuerKey) GetPublic() []byte {
@@ -550,7 +644,7 @@ type IssuerState struct {
 
 func (x *IssuerState) Reset() {
 	*x = IssuerState{}
-	mi := &file_join_proto_msgTypes[7]
+	mi := &file_join_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +656,7 @@ func (x *IssuerState) String() string {
 func (*IssuerState) ProtoMessage() {}
 
 func (x *IssuerState) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[7]
+	mi := &file_join_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +669,7 @@ func (x *IssuerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerState.ProtoReflect.Descriptor instead.
 func (*IssuerState) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{7}
+	return file_join_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IssuerState) GetKeys() [][]byte {
@@ -614,7 +708,7 @@ type IssuerChange struct {
 
 func (x *IssuerChange) Reset() {
 	*x = IssuerChange{}
-	mi := &file_join_proto_msgTypes[8]
+	mi := &file_join_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +720,7 @@ func (x *IssuerChange) String() string {
 func (*IssuerChange) ProtoMessage() {}
 
 func (x *IssuerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[8]
+	mi := &file_join_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +733,7 @@ func (x *IssuerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerChange.ProtoReflect.Descriptor instead.
 func (*IssuerChange) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{8}
+	return file_join_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IssuerChange) GetCertified() []*Certified {
@@ -693,7 +787,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_join_proto_msgTypes[9]
+	mi := &file_join_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +799,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[9]
+	mi := &file_join_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +812,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{9}
+	return file_join_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Application) GetName() string {
@@ -767,7 +861,7 @@ const file_join_proto_rawDesc = "" +
 	"\x04seed\x18\x01 \x01(\fR\x04seed\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x1a\n" +
-	"\bdisowned\x18\x04 \x03(\tR\bdisowned\"\xa3\x02\n" +
+	"\bdisowned\x18\x04 \x03(\tR\bdisowned\"\x87\x03\n" +
 	"\x05Token\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12-\n" +
@@ -781,13 +875,21 @@ const file_join_proto_rawDesc = "" +
 	"loss_epoch\x18\b \x01(\rR\tlossEpoch\x12\x14\n" +
 	"\x05admin\x18\t \x01(\tR\x05admin\x12%\n" +
 	"\x0eadmin_enrolled\x18\n" +
-	" \x01(\x04R\radminEnrolled\"\x8f\x01\n" +
+	" \x01(\x04R\radminEnrolled\x12\x17\n" +
+	"\x06labels\x18\x88\x0e \x01(\tR\x06labels\x12\x13\n" +
+	"\x04name\x18\x89\x0e \x01(\tR\x04name\x12\x17\n" +
+	"\x06listed\x18\x8a\x0e \x01(\x04R\x06listed\x12\x1b\n" +
+	"\breplaces\x18\x8b\x0e \x01(\x04R\breplaces\"8\n" +
+	"\n" +
+	"TokenNames\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x8f\x01\n" +
 	"\n" +
 	"TokenState\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.ledgerlock.TokenR\x05token\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x04R\x04used\x12\x18\n" +
 	"\arevoked\x18\x03 \x01(\bR\arevoked\x12*\n" +
-	"\x11ended_by_rotation\x18\x04 \x01(\bR\x0fendedByRotation\"\xdc\x01\n" +
+	"\x11ended_by_rotation\x18\x04 \x01(\bR\x0fendedByRotation\"\x89\x02\n" +
 	"\tCertified\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.ledgerlock.EnrolmentR\x05terms\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x0e\n" +
@@ -797,7 +899,8 @@ const file_join_proto_rawDesc = "" +
 	"\x05joins\x18\x06 \x01(\bR\x05joins\x12\x1a\n" +
 	"\bconsents\x18\a \x03(\fR\bconsents\x12\x1d\n" +
 	"\n" +
-	"in_transit\x18\b \x01(\bR\tinTransit\"3\n" +
+	"in_transit\x18\b \x01(\bR\tinTransit\x12+\n" +
+	"\x11replaces_until_ms\x18\x88\x0e \x01(\x03R\x0freplacesUntilMs\"3\n" +
 	"\x05Grace\x12\x0e\n" +
 	"\x02ms\x18\x01 \x01(\x03R\x02ms\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"B\n" +
@@ -836,28 +939,29 @@ func file_join_proto_rawDescGZIP() []byte {
 	return file_join_proto_rawDescData
 }
 
-var file_join_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_join_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_join_proto_goTypes = []any{
 	(*TokenSecret)(nil),  // 0: ledgerlock.TokenSecret
 	(*Token)(nil),        // 1: ledgerlock.Token
-	(*TokenState)(nil),   // 2: ledgerlock.TokenState
-	(*Certified)(nil),    // 3: ledgerlock.Certified
-	(*Grace)(nil),        // 4: ledgerlock.Grace
-	(*Renewers)(nil),     // 5: ledgerlock.Renewers
-	(*IssuerKey)(nil),    // 6: ledgerlock.IssuerKey
-	(*IssuerState)(nil),  // 7: ledgerlock.IssuerState
-	(*IssuerChange)(nil), // 8: ledgerlock.IssuerChange
-	(*Application)(nil),  // 9: ledgerlock.Application
-	(*Enrolment)(nil),    // 10: ledgerlock.Enrolment
+	(*TokenNames)(nil),   // 2: ledgerlock.TokenNames
+	(*TokenState)(nil),   // 3: ledgerlock.TokenState
+	(*Certified)(nil),    // 4: ledgerlock.Certified
+	(*Grace)(nil),        // 5: ledgerlock.Grace
+	(*Renewers)(nil),     // 6: ledgerlock.Renewers
+	(*IssuerKey)(nil),    // 7: ledgerlock.IssuerKey
+	(*IssuerState)(nil),  // 8: ledgerlock.IssuerState
+	(*IssuerChange)(nil), // 9: ledgerlock.IssuerChange
+	(*Application)(nil),  // 10: ledgerlock.Application
+	(*Enrolment)(nil),    // 11: ledgerlock.Enrolment
 }
 var file_join_proto_depIdxs = []int32{
-	10, // 0: ledgerlock.Token.rights:type_name -> ledgerlock.Enrolment
+	11, // 0: ledgerlock.Token.rights:type_name -> ledgerlock.Enrolment
 	1,  // 1: ledgerlock.TokenState.token:type_name -> ledgerlock.Token
-	10, // 2: ledgerlock.Certified.terms:type_name -> ledgerlock.Enrolment
-	4,  // 3: ledgerlock.IssuerState.grace:type_name -> ledgerlock.Grace
-	5,  // 4: ledgerlock.IssuerState.renewers:type_name -> ledgerlock.Renewers
-	3,  // 5: ledgerlock.IssuerChange.certified:type_name -> ledgerlock.Certified
-	6,  // 6: ledgerlock.IssuerChange.key:type_name -> ledgerlock.IssuerKey
+	11, // 2: ledgerlock.Certified.terms:type_name -> ledgerlock.Enrolment
+	5,  // 3: ledgerlock.IssuerState.grace:type_name -> ledgerlock.Grace
+	6,  // 4: ledgerlock.IssuerState.renewers:type_name -> ledgerlock.Renewers
+	4,  // 5: ledgerlock.IssuerChange.certified:type_name -> ledgerlock.Certified
+	7,  // 6: ledgerlock.IssuerChange.key:type_name -> ledgerlock.IssuerKey
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -877,7 +981,7 @@ func file_join_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_join_proto_rawDesc), len(file_join_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@
 // the register is a part of the cluster's map (inmap.go, page.go).
 //
 // The log also has the tokens (token.go, vacancy.go), and the online issuer with the keys that it certifies (issuer.go).
+// It has the labels too (labels.go), which are no part of an Entry, since their changes count in the log's order.
 package register
 
 import (

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unique"
 
 	"github.com/RaduBerinde/btreemap"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -29,6 +31,9 @@ type Table struct {
 	unproven bool
 	// replacing is the last replacement of the CA, until the former one is retired.
 	replacing replacement
+
+	// labels has those of each name that has any, even if it has no row.
+	labels *btreemap.BTreeMap[string, unique.Handle[label.Set]]
 
 	issuance
 	keys        *btreemap.BTreeMap[keyUnderCA, keyRow]
@@ -54,6 +59,7 @@ func NewTable() *Table {
 		stems: btreemap.New[string, struct{}](degree, strings.Compare), tokens: btreemap.New[string, tokenRow](degree, strings.Compare),
 		keys: btreemap.New[keyUnderCA, keyRow](degree, compareKeys), knownGrants: map[Grant]int32{},
 		renewedWith: btreemap.New[nameWithRights, struct{}](degree, compareRights),
+		labels:      btreemap.New[string, unique.Handle[label.Set]](degree, strings.Compare),
 	}
 }
 
@@ -61,7 +67,7 @@ func NewTable() *Table {
 func (t *Table) Snapshot() *Table {
 	return &Table{
 		rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), unproven: t.unproven, replacing: t.replacing,
-		issuance: t.issuance, keys: t.keys.Clone(), renewedWith: t.renewedWith.Clone(),
+		issuance: t.issuance, keys: t.keys.Clone(), renewedWith: t.renewedWith.Clone(), labels: t.labels.Clone(),
 	}
 }
 
@@ -195,6 +201,7 @@ func (t *Table) Apply(change *pb.AccessChange) {
 	}
 	t.applyTokens(change)
 	t.applyIssuance(change)
+	t.applyLabels(change)
 	for _, revocation := range change.GetRevocations() {
 		for _, name := range revocation.Names {
 			if r, _ := t.get(name); revocation.Number > r.revoked {

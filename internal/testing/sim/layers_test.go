@@ -18,7 +18,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 // layers are the packages that run in the simulator, from the bottom. Each may import only those of
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
-	shared = under("shared", [][]string{{"blob", "compression", "host", "keycommand", "pb", "pki"}, {"clock", "datagram", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
+	shared = under("shared", [][]string{{"blob", "compression", "host", "keycommand", "label", "pb", "pki"}, {"clock", "datagram", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
 	server = under("server", [][]string{
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "store/pebblefs", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"nodeenv"}, {"access"}, {"call"}, {"frontend"},
 		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"session"}, {"adminapi", "contact", "issuer", "resume", "route", "tickets", "turns"}, {"shard"}, {"hosting"}, {"node"},

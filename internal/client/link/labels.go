@@ -1,0 +1,77 @@
+package link
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/label"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Labels returns the names with a prefix that the register knows, or that have labels. It has every change from before the call.
+// It needs the control group, and is for admins, operators and those who may plan rollouts. It calls answered, unless that is nil, after each page.
+func (p *Pool) Labels(ctx context.Context, prefix string, answered func()) (*label.Directory, error) {
+	all := new(label.Directory)
+	for call := (&pb.LabelsCall{Prefix: prefix}); ; {
+		page, err := p.addLabels(ctx, call, all)
+		if err != nil {
+			return nil, err
+		}
+		if answered != nil {
+			answered()
+		}
+		if !page.More {
+			return all, nil
+		}
+		call = &pb.LabelsCall{Prefix: prefix, After: page.Names[len(page.Names)-1]}
+	}
+}
+
+// LabelsOf is Labels for some names. The result has the access log's changes up to the number seen, at least.
+func (p *Pool) LabelsOf(ctx context.Context, names []string) (_ *label.Directory, seen uint64, _ error) {
+	all := new(label.Directory)
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	for first := true; len(names) > 0; first = false {
+		count := namesThatFit(names)
+		page, err := p.addLabels(ctx, &pb.LabelsCall{Names: names[:count]}, all)
+		if err != nil {
+			return nil, 0, err
+		}
+		if first {
+			seen = page.Number
+		}
+		if page.More {
+			if count = slices.Index(names[:count], page.Names[len(page.Names)-1]) + 1; count == 0 {
+				return nil, 0, transport.ErrProtocol
+			}
+		}
+		names = names[count:]
+	}
+	return all, seen, nil
+}
+
+// namesThatFit returns how many of the first names go into one call.
+func namesThatFit(names []string) (count int) {
+	for size := 0; count < len(names) && size < register.MaxChange; count++ {
+		size += len(names[count]) + 4
+	}
+	return count
+}
+
+func (p *Pool) addLabels(ctx context.Context, call *pb.LabelsCall, to *label.Directory) (*pb.LabelPage, error) {
+	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_Labels{Labels: call}})
+	if err != nil {
+		return nil, err
+	}
+	page := reply.Labels
+	if page == nil || len(page.SetOf) != len(page.Names) || page.More && len(page.Names) == 0 ||
+		slices.ContainsFunc(page.SetOf, func(place uint32) bool { return int(place) >= len(page.Sets) }) {
+		return nil, transport.ErrProtocol
+	}
+	for i, name := range page.Names {
+		to.Add(name, label.Set(page.Sets[page.SetOf[i]]))
+	}
+	return page, nil
+}

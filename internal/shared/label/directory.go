@@ -1,0 +1,52 @@
+package label
+
+import (
+	"iter"
+	"sort"
+	"strings"
+	"unique"
+)
+
+// Directory has names with their labels, in about 12 bytes beside each name's own. The zero value is empty. Once it is filled, any goroutine may read it.
+type Directory struct {
+	names strings.Builder // These follow each other in rising order.
+	ends  []uint32
+	sets  []unique.Handle[Set]
+}
+
+// Add takes a name that comes after all that the directory has.
+func (d *Directory) Add(name string, set Set) {
+	d.names.WriteString(name)
+	d.ends = append(d.ends, uint32(d.names.Len()))
+	d.sets = append(d.sets, unique.Make(set))
+}
+
+// Len is the number of names.
+func (d *Directory) Len() int { return len(d.ends) }
+
+func (d *Directory) name(i int) string {
+	if i == 0 {
+		return d.names.String()[:d.ends[0]]
+	}
+	return d.names.String()[d.ends[i-1]:d.ends[i]]
+}
+
+// Of returns a name's labels, and whether the directory has the name. No selector chooses a name that it lacks, not even !site.
+func (d *Directory) Of(name string) (set Set, known bool) {
+	i, known := sort.Find(d.Len(), func(i int) int { return strings.Compare(name, d.name(i)) })
+	if !known {
+		return "", false
+	}
+	return d.sets[i].Value(), true
+}
+
+// All yields the names with their labels, in order.
+func (d *Directory) All() iter.Seq2[string, Set] {
+	return func(yield func(string, Set) bool) {
+		for i, set := range d.sets {
+			if !yield(d.name(i), set.Value()) {
+				return
+			}
+		}
+	}
+}
