@@ -31,6 +31,7 @@ type logWriter struct {
 	held    []*raftpb.Message    // These were made in a term, or after a vote, that is not yet anchored.
 	votedAt time.Duration        // This is when the member's term or vote was last anchored.
 	probing bool                 // An append without entries may be needed to find where a follower's log ends.
+	decoded Entry                // This is scratch space.
 
 	// A follower has held back an answer to a round of reads for this confirmation since then.
 	heldBack   uint64
@@ -90,7 +91,7 @@ func (w *logWriter) persist(message *raftpb.Message) {
 		write := &anchoredlog.Write{
 			Record:    wal.Record{Kind: wal.Append, Promise: w.replica.currentPromise(), Entries: message.Entries},
 			Relays:    w.relaysOf(message.Responses...),
-			IDCeiling: idCeilingOf(message.Entries),
+			IDCeiling: idCeilingOf(message.Entries, &w.decoded),
 			Responses: message.Responses, Done: func(write *anchoredlog.Write) { w.inbox.Put(event{anchored: write}) },
 		}
 		w.writes = append(w.writes, write)

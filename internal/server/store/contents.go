@@ -17,7 +17,7 @@ import (
 
 // Request is a request as it stands in the log.
 type Request struct {
-	Data     []byte
+	Data     []byte    // Its capacity may reach over the requests that follow it in its entry.
 	Place    wal.Place // This is zero if it is not known.
 	Checksum uint32    // This is the checksum of Data, if Place is known.
 	Saved    uint32    // Compression has made Data this much shorter.
@@ -163,45 +163,46 @@ func contentsAt(r pebble.Reader, log logReader, at position, read pointedReader)
 
 // copies are records whose requests go into Pebble.
 type copies struct {
-	chunks [][]record
+	chunks []recordList
 	size   int
 }
 
-func (c *copies) add(chunk []record) {
-	for i := range chunk {
-		c.size += len(chunk[i].request.Data)
+func (c *copies) add(chunk recordList) {
+	for _, r := range chunk.list {
+		c.size += int(r.size)
 	}
-	c.chunks = append(c.chunks, chunk)
+	if len(chunk.list) > 0 {
+		c.chunks = append(c.chunks, chunk)
+	}
 }
 
 func (c *copies) write(set func(key, row []byte)) {
 	for _, chunk := range c.chunks {
-		for i := range chunk {
-			if data := chunk[i].request.Data; data != nil {
-				set(chunk[i].key(contentsRow), data)
+		for i, r := range chunk.list {
+			if data := chunk.request(i).Data; data != nil {
+				set(r.key(contentsRow), data)
 			}
 		}
 	}
 }
 
 // writePointers puts pointers to the requests of one chunk in a batch, or returns the records if they must be copied.
-func (s *pinSet) writePointers(b *pebble.Batch, chunk []record, scratch *pointers) []record {
+func (s *pinSet) writePointers(b *pebble.Batch, chunk recordList, scratch *pointers) recordList {
 	*scratch = pointers{list: scratch.list[:0]}
-	for i := range chunk {
-		r := &chunk[i]
-		switch request := r.request; {
+	for i, r := range chunk.list {
+		switch request := chunk.request(i); {
 		case request.Data == nil:
 		case len(scratch.list) > 0 || s.pinned(request.Place.Segment, r.position):
 			scratch.segment = request.Place.Segment
 			scratch.list = append(scratch.list, pointer{r.position, int(request.Place.Offset), len(request.Data), request.Checksum})
 		default:
-			return chunk[i:]
+			return recordList{chunk.list[i:], chunk.extents}
 		}
 	}
 	if len(scratch.list) > 0 {
 		pin := &s.pins[len(s.pins)-1]
 		pin.last, pin.weight = scratch.list[len(scratch.list)-1].position, pin.weight+scratch.weight()
-		_ = b.Set(chunk[0].chunk().key(pointersRow), scratch.appendTo(make([]byte, 0, 512)), nil)
+		_ = b.Set(chunk.list[0].chunk().key(pointersRow), scratch.appendTo(make([]byte, 0, 512)), nil)
 	}
-	return nil
+	return recordList{}
 }

@@ -119,7 +119,7 @@ func (t *memtable) writeRecords(set func(key, row []byte)) {
 	sortSupersessions(t.superseded)
 	dead := t.superseded
 	for chunk, row := range t.records.chunks {
-		key := chunk[0].chunk().key(recordsRow)
+		key := chunk.list[0].chunk().key(recordsRow)
 		row, dead = withoutRefusals(key, row, dead)
 		set(key, row)
 	}

@@ -99,7 +99,7 @@ func (s *recordSet) recentRows(from, to position, size int) (rows []*pb.Transfer
 	f := frame{room: size}
 	for _, t := range slices.Backward(s.tables()) {
 		for chunk, row := range t.records.from(from).chunks {
-			switch at := chunk[0].chunk(); {
+			switch at := chunk.list[0].chunk(); {
 			case at >= to || f.room <= 0:
 				return f.rows, stored, min(at, to)
 			case at >= from.chunk():
