@@ -648,7 +648,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [cancelled-split-keeps-its-store](bugs/cancelled-split-keeps-its-store.md): The store of a cancelled split stayed for ever if its node stopped before deleting it.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md) (a limit): A node's fault under heavy load stalls calls for many seconds.
-- [purge-misses-uncommitted-keys](bugs/purge-misses-uncommitted-keys.md) (open): A purge misses keys under the old root key that are logged late, and never commit.
+- [purge-misses-uncommitted-keys](bugs/purge-misses-uncommitted-keys.md): A purge missed keys under the old root key that were logged late, and never committed.
 - [salvage-misses-unmapped-loss](bugs/salvage-misses-unmapped-loss.md): If no map of an accepted loss is left, a salvage takes nothing from the new shard.
 - [salvage-trusts-folder-map](bugs/salvage-trusts-folder-map.md): One flipped bit in the last disk's saved map cost a salvage a shard, or everything.
 

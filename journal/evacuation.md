@@ -67,5 +67,4 @@ Without that, with sets of bits for each chunk, and with its deletions in order,
   On a machine with far more work than cores, it took 17 s beside a purge of 300 MB on each node, and 6 to 9 s before and after that.
   A weight of 3 for the check gave 20 and 12 s in place of 25 and 18, in two pairs of runs on a still busier machine. That is too little evidence, so its weight is still 1.
 - A parent keeps its child's records, which are an eighth of the standard load's bytes.
-- A late entry with old keys counts only once it is applied. One that a follower logs after its barrier, and that never commits, [stays until the next purge](bugs/purge-misses-uncommitted-keys.md).
 - Contents that no replica can read keep their segment, so that node is never purged. The status says so.

@@ -1,6 +1,6 @@
 # A purge misses old keys that are logged late, and never commit
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -13,12 +13,14 @@ It logs them, and its successor replaces that entry. `keys root status` says tha
 
 ## Cause
 
-A node ends its barrier when it applies an entry with a key under another root key. It looks at no entry that it only logs.
+A node ended its barrier when it applied an entry with a key under another root key. It looked at no entry that it only logged.
 
-## What was tried
+## Fix
 
-Only the status's words are changed, which said that no file holds such a key. Looking at each entry as it is written would not be enough. The barrier would have to end durably before that write, since no start sees an entry that has been replaced.
-A repair that adopts a log would have to do the same. The next change of the root key sets a later barrier, and so removes the keys.
+The log shows the purge each request that decides no ID, before it writes it. One with a key under another root key ends the barrier, and that end is durable before the write, since no start sees an entry that has been replaced.
+A repair that adopts a log writes it in the same way. Setting a barrier takes turns with such writes, so none can fall between the choice of the segment and its record.
+
+We rejected having the leader refuse old keys. It can have admitted them before the new ones were applied, and the control group's own entries would need a second rule.
 
 ## Test
 
@@ -26,4 +28,4 @@ A repair that adopts a log would have to do the same. The next change of the roo
 
 ## Cost
 
-None.
+None for a commit. The pass that finds the ceiling on IDs already told those requests apart.

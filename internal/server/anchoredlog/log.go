@@ -32,6 +32,8 @@ type Log struct {
 	WAL   *wal.Log
 	Pace  *host.Pace
 	queue *host.Mailbox[*Write]
+	// Guard, unless it is nil, is given the Others of a batch, and must call write. It is set before Run.
+	Guard func(others [][]byte, write func() error) error
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
 	oldest atomic.Int64
 	// roster is a record of the newest map that a majority of anchors holds.
@@ -52,6 +54,7 @@ type Write struct {
 	wal.Record
 	roster    *pb.Record        // If this is set, there is nothing to write, and the node's set of replicas changes.
 	IDCeiling int64             // This is the latest date of any ID in the entries that the write promises, in milliseconds.
+	Others    [][]byte          // These are the requests in those entries that decide no ID.
 	Done      func(*Write)      // Done is called once the write is durable, in the order of submission.
 	Responses []*raftpb.Message // Raft may send these once the write is durable. They belong to the replica.
 	Relays    []*pb.Relay       // These are the responses that also go through the anchors.
@@ -103,6 +106,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		stamp := &pb.Stamp{Incarnation: incarnation, Counter: fsync}
 		promises, records = slices.Clone(promises), records[:0]
 		var relays []*pb.Relay
+		var others [][]byte
 		for _, w := range writes {
 			if w.roster != nil {
 				promises, roster = pb.CarryOver(promises, w.roster.Promises), w.roster
@@ -112,8 +116,9 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 			ceiling = max(ceiling, w.IDCeiling)
 			promises[slices.IndexFunc(promises, func(p *pb.Promise) bool { return p.Shard == w.Promise.Shard })] = w.Promise
 			records, relays = append(records, &w.Record), append(relays, w.Relays...)
+			others = append(others, w.Others...)
 		}
-		if err := l.write(ctx, incarnation, records); err != nil {
+		if err := l.write(ctx, incarnation, records, others); err != nil {
 			return fmt.Errorf("cannot write the log: %w", err)
 		}
 		counter := anchors.Store(roster.WithIDCeiling(ceiling), promises, relays...)
@@ -148,7 +153,10 @@ func (l *Log) nextSync(latest time.Duration) time.Duration {
 }
 
 // write waits while the disk has no room for a segment or a batch. To the replicas that is a stall, so their peers take over meanwhile.
-func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Record) error {
+func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Record, others [][]byte) error {
+	if len(others) > 0 && l.Guard != nil {
+		return l.Guard(others, func() error { return l.write(ctx, incarnation, records, nil) })
+	}
 	if l.WAL.AwaitRoom == nil {
 		l.WAL.AwaitRoom = func() bool {
 			defer l.noteFull()

@@ -145,6 +145,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 			h.WAL.Drop(shard)
 		}
 	}
+	h.guardBarrier()
 	h.Start(func() error { return h.Log.Run(h.Ctx, h.Anchors, record) })
 	earlier := h.Map()
 	h.startReplicas(record.Promises, logs)

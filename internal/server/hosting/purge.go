@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,8 +22,8 @@ import (
 // After a change of the root key, a node's files still hold keys that are wrapped under the old one. So the node purges them:
 //
 //  1. It waits until every replica's store has all of its keys under the new root key, and has passed each entry with any other.
-//  2. It records the log's newest segment as the barrier. No later one has such an entry. Applying another ends that record.
-//     One that is logged later and never commits is missed (journal/bugs/purge-misses-uncommitted-keys.md).
+//  2. It records the log's newest segment as the barrier. No later one has such an entry, since the record ends
+//     before the log writes another, whether or not that will commit.
 //  3. The log condemns the segments up to the barrier, so the stores evacuate them. Each store also purges its values (store/purge.go).
 //
 // The status says that no old wraps are left only once a listing of the directories has shown no such segment, no seed, and no store but those.
@@ -40,7 +41,9 @@ type barrier struct {
 
 // purge is the node's part in that.
 type purge struct {
-	barrier *barrier // This is nil if there is none. It belongs to the goroutine that purges.
+	barrier atomic.Pointer[barrier] // This is nil if there is none.
+	// turns is held to change the barrier, and for each write of the log that may have keys.
+	turns *host.Semaphore
 	// finding is what the last review has found.
 	finding atomic.Pointer[finding]
 }
@@ -50,12 +53,35 @@ type finding struct {
 	barrier *barrier // This is set if there were none.
 }
 
+// guardBarrier comes before the log's first write.
+func (h *Host) guardBarrier() {
+	h.purge.turns = host.NewSemaphore(h.Runtime, 1)
+	h.purge.barrier.Store(h.readBarrier())
+	h.Log.Guard = func(requests [][]byte, write func() error) error {
+		return h.inPurgeTurn(func() error {
+			b := h.purge.barrier.Load()
+			if b != nil && slices.ContainsFunc(requests, func(r []byte) bool { return shard.BringsOtherRoot(r, b.root) }) {
+				if err := h.endBarrier(); err != nil {
+					return err
+				}
+			}
+			return write()
+		})
+	}
+}
+
+func (h *Host) inPurgeTurn(f func() error) error {
+	leave := h.purge.turns.Enter(context.Background()) // Whoever has the turn waits only for the disk.
+	defer leave()
+	return f()
+}
+
 // purgeOldWraps runs until the node stops.
 func (h *Host) purgeOldWraps() {
-	for h.purge.barrier = h.readBarrier(); h.Sleep(h.Election); {
+	for h.Sleep(h.Election) {
 		sole := h.Shards.SoleRoot()
-		if b := h.purge.barrier; b != nil && (b.sightings != sole.Sightings || sole.Settled && b.root != sole.Root) {
-			if err := h.endBarrier(); err != nil {
+		if b := h.purge.barrier.Load(); b != nil && (b.sightings != sole.Sightings || sole.Settled && b.root != sole.Root) {
+			if err := h.inPurgeTurn(h.endBarrier); err != nil {
 				h.purge.finding.Store(&finding{OldWraps: &pb.OldWraps{Where: fmt.Sprint("it cannot write to its log's directory: ", err)}})
 				continue
 			}
@@ -73,7 +99,10 @@ func (h *Host) purgeOldWraps() {
 // stillPurged reports whether the last review found no old wraps, and none can have come since.
 func (h *Host) stillPurged(sole shard.SoleRoot) bool {
 	found := h.purge.finding.Load()
-	if found == nil || found.barrier == nil || !sole.Settled || found.barrier.root != sole.Root || found.barrier.sightings != sole.Sightings {
+	if found == nil || found.barrier == nil || found.barrier != h.purge.barrier.Load() {
+		return false
+	}
+	if !sole.Settled || found.barrier.root != sole.Root || found.barrier.sightings != sole.Sightings {
 		return false
 	}
 	return !slices.ContainsFunc(sole.Stores, func(s *store.Store) bool { return !s.Purged(sole.Revision) })
@@ -84,12 +113,16 @@ func (h *Host) reviewPurge(sole shard.SoleRoot) *finding {
 	left := func(format string, args ...any) *finding {
 		return &finding{OldWraps: &pb.OldWraps{Where: fmt.Sprintf(format, args...)}}
 	}
-	if h.purge.barrier == nil {
-		if err := h.setBarrier(&barrier{sole.Root, h.WAL.Newest(), sole.Sightings}); err != nil {
+	b := h.purge.barrier.Load()
+	if b == nil {
+		err := h.inPurgeTurn(func() error {
+			b = &barrier{sole.Root, h.WAL.Newest(), sole.Sightings}
+			return h.setBarrier(b)
+		})
+		if err != nil {
 			return left("it cannot write to its log's directory: %v", err)
 		}
 	}
-	b := h.purge.barrier
 	h.condemn(b.segment)
 	unpurged := 0
 	for _, s := range sole.Stores {
@@ -187,17 +220,17 @@ func (h *Host) setBarrier(b *barrier) error {
 	data := append(b.segment.Append(nil), b.root...)
 	err := host.WriteFile(h.LogDir, barrierFile, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...))
 	if err == nil {
-		h.purge.barrier = b
+		h.purge.barrier.Store(b)
 	}
 	return err
 }
 
-// endBarrier also has the log start a segment, since only that syncs its directory.
+// endBarrier also has the log start a segment, since only that syncs its directory. So the end is durable before the next write.
 func (h *Host) endBarrier() error {
 	if err := h.LogDir.Remove(barrierFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	h.purge.barrier = nil
+	h.purge.barrier.Store(nil)
 	h.condemn(h.WAL.Newest())
 	return nil
 }

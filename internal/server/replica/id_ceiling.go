@@ -15,8 +15,9 @@ import (
 // idWithin is the part of a request that usually has its ID, in bytes.
 const idWithin = 64
 
-// idCeilingOf returns the latest date of an ID that some entries may decide, in milliseconds, or 0. It decodes them into scratch space.
-func idCeilingOf(entries []*raftpb.Entry, decoded *Entry) (ceiling int64) {
+// survey returns the latest date of an ID that some entries may decide, in milliseconds, or 0, and their requests that decide none.
+// It decodes the entries into scratch space.
+func survey(entries []*raftpb.Entry, decoded *Entry) (ceiling int64, others [][]byte) {
 	for _, e := range entries {
 		if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
 			continue
@@ -30,8 +31,10 @@ func idCeilingOf(entries []*raftpb.Entry, decoded *Entry) (ceiling int64) {
 		for _, request := range decoded.Requests {
 			if id := pb.IDInRequest(request.Data); len(id) == len(proof.ID{}) {
 				ceiling = max(ceiling, proof.ID(id).Time().UnixMilli())
+			} else {
+				others = append(others, request.Data)
 			}
 		}
 	}
-	return ceiling
+	return ceiling, others
 }

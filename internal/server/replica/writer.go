@@ -91,9 +91,9 @@ func (w *logWriter) persist(message *raftpb.Message) {
 		write := &anchoredlog.Write{
 			Record:    wal.Record{Kind: wal.Append, Promise: w.replica.currentPromise(), Entries: message.Entries},
 			Relays:    w.relaysOf(message.Responses...),
-			IDCeiling: idCeilingOf(message.Entries, &w.decoded),
 			Responses: message.Responses, Done: func(write *anchoredlog.Write) { w.inbox.Put(event{anchored: write}) },
 		}
+		write.IDCeiling, write.Others = survey(message.Entries, &w.decoded)
 		w.writes = append(w.writes, write)
 		w.Log.Submit(write)
 	case len(w.writes) > 0:

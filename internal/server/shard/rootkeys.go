@@ -61,6 +61,12 @@ func rootsIn(request *pb.Request) (roots []string) {
 	return append(roots, seal.RootOf(call.GetIssuer().GetKey().GetWrapped()))
 }
 
+// BringsOtherRoot reports whether an encoded request has a key under any root key but one.
+func BringsOtherRoot(encoded []byte, root string) bool {
+	request, _ := new(pb.RequestDecoder).Decode(encoded) // Applying it reports any error.
+	return slices.ContainsFunc(rootsIn(request), func(id string) bool { return id != "" && id != root })
+}
+
 // distinct returns some IDs in order, each once, and without the empty one.
 func distinct(lists ...[]string) []string {
 	return slices.Compact(slices.DeleteFunc(slices.Sorted(slices.Values(slices.Concat(lists...))), func(id string) bool { return id == "" }))

@@ -3,7 +3,6 @@ package scenario
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -18,7 +17,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -245,6 +243,11 @@ func TestAParentKeepsItsChildsContentsUntilThatIsWhole(t *testing.T) {
 }
 
 func TestLateKeysThatNeverCommitArePurgedToo(t *testing.T) {
+	t.Run("while the node runs", func(t *testing.T) { lateKeysNeverCommit(t, func(*cluster) {}) })
+	t.Run("after a power cut", func(t *testing.T) { lateKeysNeverCommit(t, func(c *cluster) { c.a.losePower() }) })
+}
+
+func lateKeysNeverCommit(t *testing.T, meanwhile func(*cluster)) {
 	c := newCluster(t)
 	c.giveRoots(c.nodes, oldRoot, newRoot)
 	must.Do(c.useRoot(newRoot))
@@ -255,11 +258,8 @@ func TestLateKeysThatNeverCommitArePurgedToo(t *testing.T) {
 	c.send(c.b.identity, c.a, &pb.Request{Shard: 1, Call: &pb.Request_InstallKeys{InstallKeys: late}})
 	c.awaitLeader(c.b, c.c)
 	must.Equal(t, c.a.hasOldWraps(), true)
+	meanwhile(c)
 	heal()
 	c.RunFor(10 * time.Second)
-	var broken error
-	if c.purges() && c.a.hasOldWraps() {
-		broken = errors.New("the status says that every node is purged, and the log of a has keys under the old root key")
-	}
-	known.Issue(t, "purge-misses-uncommitted-keys", broken)
+	must.Equal(t, c.purges() && !c.a.hasOldWraps(), true)
 }
