@@ -43,13 +43,15 @@ type Rollout struct {
 	IncludeDeleted bool
 
 	// Waves, if set, takes the objects in their order, and after each wave waits for the agents' reports on all that have
-	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count as failed.
+	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count against MaxSilent, or else as failed.
 	// An agent that is confirming the change adds twice the length of its trial to that.
 	// Those whose agents were off before their wave, or are held, don't. A wave passes only if one of its objects has been applied.
-	// A run without Waves takes those of the plan, and its MaxFailed. A run of Objects stores none there, and a later run then needs its own.
+	// A run without Waves takes those of the plan, and its limits. A run of Objects stores none there, and a later run then needs its own.
 	Waves []RolloutWave
 	// MaxFailed is how many objects may fail, in all waves together, before the rollout stops.
 	MaxFailed int
+	// MaxSilent, if set, is how many objects may stay silent, in all waves together. They then don't count against MaxFailed.
+	MaxSilent *int
 	// Watch is how long each wave is watched once its reports are in. An agent that fails in that time counts, and so does one
 	// that has applied the change and is not heard from after it. 0 takes the time of the plan.
 	Watch time.Duration
@@ -135,9 +137,10 @@ type RolloutCounts struct {
 
 	// Wave is the one that a rollout in waves has come to, from 1. The fields below are set only for such a rollout.
 	Wave int `json:"-"`
-	// Waves and MaxFailed are those that the run goes by: its own, or else the plan's.
-	Waves     int `json:"-"`
-	MaxFailed int `json:"-"`
+	// Waves, MaxFailed and MaxSilent are those that the run goes by: its own, or else the plan's.
+	Waves     int  `json:"-"`
+	MaxFailed int  `json:"-"`
+	MaxSilent *int `json:"-"`
 	// Applied, Failed, Silent, Off, Held and Scheduled divide the committed objects by what the agents had reported at the last count.
 	// They include those that only the rollout's other runs name.
 	Applied   int `json:"-"`
@@ -192,7 +195,7 @@ func runRollout(ctx context.Context, f fleet.Fleet, plan Rollout) (RolloutCounts
 		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Message: plan.Message, Objects: plan.Objects, All: plan.All, Include: plan.Include,
 		Contents: plan.Contents, ContentsOf: plan.ContentsOf, SkipUnchanged: plan.SkipUnchanged, OnlyExisting: plan.OnlyExisting,
 		Overwrite: plan.Overwrite, Rate: plan.Rate, DryRun: plan.DryRun, PlanOnly: plan.PlanOnly, Compare: plan.Compare,
-		Waves: plan.Waves, MaxFailed: plan.MaxFailed, Watch: plan.Watch, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
+		Waves: plan.Waves, MaxFailed: plan.MaxFailed, MaxSilent: plan.MaxSilent, Watch: plan.Watch, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
 		Reported: func(status RolloutStatus) {
 			if plan.Reported != nil {
 				plan.Reported(status)
@@ -237,13 +240,13 @@ type RolloutQuery struct {
 
 type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
-	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves, MaxFailed, Watch and Overwrite,
+	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves, MaxFailed, MaxSilent, Watch and Overwrite,
 	// the Hotfixes and the Runs.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
 	// RolloutHotfix is an Object that the plan leaves alone, and the Author of its head, if that is known.
 	RolloutHotfix = fleet.Hotfix
-	// RolloutRun is the Author of some runs, when the first Began, how many Objects they took, and their Waves, MaxFailed and Watch.
+	// RolloutRun is the Author of some runs, when the first Began, how many Objects they took, and their Waves, MaxFailed, MaxSilent and Watch.
 	RolloutRun = fleet.Run
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
 	// RevertRollout sets MayHoldChange on a moved object, unless that is deleted or has its earlier contents again.

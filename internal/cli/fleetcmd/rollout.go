@@ -113,7 +113,7 @@ func (r *rolloutFlags) execute(cmd *cobra.Command, args []string) (err error) {
 	case r.planOnly && r.namesObjects() && !r.create:
 		return cli.UsageErrorf("a plan covers all of --prefix and --match, so it takes --objects and --list only with --create")
 	}
-	plan := ledgerlock.Rollout{Message: r.message, Rate: r.rate, DryRun: r.dryRun, PlanOnly: r.planOnly, Patience: r.Timeout, MaxFailed: r.maxFailed, Watch: r.watch}
+	plan := ledgerlock.Rollout{Message: r.message, Rate: r.rate, DryRun: r.dryRun, PlanOnly: r.planOnly, Patience: r.Timeout, MaxFailed: r.maxFailed, MaxSilent: r.silenceLimit(cmd), Watch: r.watch}
 	if plan.Waves, err = r.parseWaves(cmd); err != nil {
 		return err
 	}
@@ -329,7 +329,7 @@ func (r *rolloutFlags) print(c *cli.Invocation, n rolloutResult) {
 func (r *rolloutFlags) advise(c *cli.Invocation, n rolloutResult) error {
 	flags := append(r.given(c.Cmd), "--id", n.ID.String())
 	if !r.planOnly {
-		flags = append(flags, cli.GivenFlags(c.Cmd, "rate", "verdicts", "waves", "max-failed", "watch")...)
+		flags = append(flags, cli.GivenFlags(c.Cmd, "rate", "verdicts", "waves", "max-failed", "max-silent", "watch")...)
 	}
 	again := cli.Suggest(c.Cmd, "rollout", c.Cmd.Flags().Args(), append(flags, c.CompressFlag()...)...)
 	if n.WaveResult != nil {

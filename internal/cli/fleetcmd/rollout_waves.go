@@ -24,12 +24,14 @@ const noReports = "no appliance has reported on this rollout. Each agent needs -
 type waveFlags struct {
 	waves     string
 	maxFailed int
+	maxSilent int
 	watch     time.Duration
 }
 
 func (w *waveFlags) addWaveFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&w.waves, "waves", "", "commit in these `steps`, such as 1%,10%,100% or 3,50%,100%, and wait for the agents' reports after each")
-	cmd.Flags().IntVar(&w.maxFailed, "max-failed", 0, "with --waves, stop once more than this `number` of appliances have failed or gone silent (default 0)")
+	cmd.Flags().IntVar(&w.maxFailed, "max-failed", 0, "with --waves, stop once more than this `number` of appliances have failed or, without --max-silent, gone silent (default 0)")
+	cmd.Flags().IntVar(&w.maxSilent, "max-silent", 0, "with --waves, stop once more than this `number` of appliances have gone silent, and count none of them as failed")
 	cmd.Flags().DurationVar(&w.watch, "watch", 0, "with --waves, watch each wave for this `time` once it has reported: a late failure or loss of contact counts")
 }
 
@@ -39,6 +41,10 @@ func (w *waveFlags) parseWaves(cmd *cobra.Command) ([]ledgerlock.RolloutWave, er
 		return nil, cli.UsageErrorf("--max-failed can't be negative")
 	case !given("waves") && given("max-failed"):
 		return nil, cli.UsageErrorf("--max-failed needs --waves, such as --waves 1%%,10%%,100%%")
+	case w.maxSilent < 0:
+		return nil, cli.UsageErrorf("--max-silent can't be negative")
+	case !given("waves") && given("max-silent"):
+		return nil, cli.UsageErrorf("--max-silent needs --waves, such as --waves 1%%,10%%,100%%")
 	case given("watch") && w.watch <= 0:
 		return nil, cli.UsageErrorf("--watch must be a positive time, such as 10m")
 	case !given("waves") && given("watch"):
@@ -51,6 +57,14 @@ func (w *waveFlags) parseWaves(cmd *cobra.Command) ([]ledgerlock.RolloutWave, er
 		return nil, cli.UsageErrorf("--waves %s: %w", cli.Quote(w.waves), err)
 	}
 	return waves, nil
+}
+
+// silenceLimit returns nil if the silent count as failed.
+func (w *waveFlags) silenceLimit(cmd *cobra.Command) *int {
+	if !cmd.Flags().Changed("max-silent") {
+		return nil
+	}
+	return &w.maxSilent
 }
 
 func noteWaves(cmd *cobra.Command, waves []ledgerlock.RolloutWave, objects int) {
@@ -189,8 +203,11 @@ func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again s
 		cli.Note(c.Cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, n.MaxFailed)
 	case n.Stopped == ledgerlock.StoppedSilent && n.Applied+n.Failed+n.Held+n.Scheduled == 0 && !explained:
 		cli.Note(c.Cmd, "stopped, since %s. %s", noReports, widen)
-	case n.Stopped == ledgerlock.StoppedSilent && n.Failed+n.Silent > n.MaxFailed:
-		how = tolerating
+	case n.Stopped == ledgerlock.StoppedSilent && n.MaxSilent != nil && n.Silent > *n.MaxSilent:
+		how = ", once they are back or with --waves and a higher --max-silent"
+		cli.Note(c.Cmd, "stopped, since %d stayed silent for %s (--timeout), and --max-silent is %d", n.Silent, c.Timeout, *n.MaxSilent)
+	case n.Stopped == ledgerlock.StoppedSilent && n.MaxSilent == nil && n.Failed+n.Silent > n.MaxFailed:
+		how = tolerating + ", or a --max-silent for the silent"
 		cli.Note(c.Cmd, "stopped, since %d failed, %d stayed silent for %s (--timeout), and --max-failed is %d", n.Failed, n.Silent, c.Timeout, n.MaxFailed)
 	case n.Unsent == 0:
 		cli.Note(c.Cmd, "no object is left, but the last wave has not passed, since none of its appliances has applied the change")

@@ -309,7 +309,7 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 			text += "; --match " + cli.Quote(report.Match)
 		}
 		if len(report.Waves) > 0 {
-			terms := fleet.Terms{Waves: report.Waves, MaxFailed: report.MaxFailed, Watch: report.Watch}
+			terms := fleet.Terms{Waves: report.Waves, MaxFailed: report.MaxFailed, MaxSilent: report.MaxSilent, Watch: report.Watch}
 			addTerms(summary, terms)
 			text += fmt.Sprint("; ", terms)
 		}
@@ -349,6 +349,9 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 func addTerms(fields map[string]any, t fleet.Terms) map[string]any {
 	if len(t.Waves) > 0 {
 		fields["waves"], fields["max_failed"] = fleet.FormatWaves(t.Waves), t.MaxFailed
+	}
+	if t.MaxSilent != nil {
+		fields["max_silent"] = *t.MaxSilent
 	}
 	if t.Watch > 0 {
 		fields["watch_seconds"] = t.Watch.Seconds()

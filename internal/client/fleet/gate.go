@@ -7,7 +7,7 @@ import (
 
 // The gate is the one rule by which a run in waves goes on or stops. It does no I/O. Its input covers the whole plan:
 // the commits of every run, the reports on them, and the objects of which the cluster can't say whether they have committed.
-// Whatever is not known counts against the limit, so no doubt lets a wave pass.
+// Whatever is not known counts against a limit, so no doubt lets a wave pass.
 
 // decision is what the gate tells a run to do. The zero value lets no run go on.
 type decision uint8
@@ -31,6 +31,8 @@ type gate struct {
 	// sizes are the numbers of the run's own objects at which its waves end.
 	sizes     []int
 	maxFailed int
+	// maxSilent is the limit of the silent objects. If it is nil, they count against maxFailed.
+	maxSilent *int
 	// open is the first wave that has not passed.
 	open int
 	// exhausted means that the run has no object left to add.
@@ -103,9 +105,11 @@ func (g gate) decide(s standing) decision {
 		return stopUnjudged
 	case s.awaited > 0 && g.patient:
 		return awaitReports
-	case s.failed+s.awaited > g.maxFailed: // The change may have cut the silent off.
+	case g.maxSilent != nil && s.awaited > *g.maxSilent:
 		return stopSilent
-	case s.failed+s.awaited+s.unjudged > g.maxFailed:
+	case g.maxSilent == nil && s.failed+s.awaited > g.maxFailed: // The change may have cut the silent off.
+		return stopSilent
+	case g.maxSilent == nil && s.failed+s.awaited+s.unjudged > g.maxFailed:
 		return stopUnjudged
 	case !g.isDue(s):
 		return fillWave

@@ -49,7 +49,7 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 	}
 	h := header{Change: spec.change(), Match: spec.Match, Overwrite: spec.Overwrite, Message: spec.Message}
 	if spec.All || spec.PlanOnly { // The waves of a run of some objects are measured by those, and say nothing of the rest.
-		h.Terms = Terms{spec.Waves, spec.MaxFailed, spec.Watch}
+		h.Terms = spec.terms()
 	}
 	return &plan{header: h, id: spec.ID, prefix: spec.Prefix, pages: entries}, err
 }

@@ -149,10 +149,10 @@ func (r *run) refuse(d difference) Counts {
 // begin follows the choice of the targets. A run without waves or a time to watch them takes the plan's.
 func (r *run) begin() {
 	if len(r.Waves) == 0 {
-		r.Waves, r.MaxFailed = r.plan.Waves, r.plan.MaxFailed
+		r.Waves, r.MaxFailed, r.MaxSilent = r.plan.Waves, r.plan.MaxFailed, r.plan.MaxSilent
 	}
 	c := &r.counts
-	c.Unknown, c.Unsent, c.Waves, c.MaxFailed = c.Objects, c.Objects, len(r.Waves), r.MaxFailed
+	c.Unknown, c.Unsent, c.Waves, c.MaxFailed, c.MaxSilent = c.Objects, c.Objects, len(r.Waves), r.MaxFailed, r.MaxSilent
 	r.Watch = cmp.Or(r.Watch, r.plan.Watch)
 	c.Aborted, c.Watch = r.plan.aborted, r.Watch
 	r.aborts = r.newAbortWatch(r.plan)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,11 +20,23 @@ import (
 type Terms struct {
 	Waves     []Wave        `json:"waves,omitzero"`
 	MaxFailed int           `json:"max_failed,omitzero"`
+	MaxSilent *int          `json:"max_silent,omitzero"`
 	Watch     time.Duration `json:"watch_ns,omitzero"`
 }
 
 func (t Terms) check() error {
+	if t.MaxSilent != nil && (*t.MaxSilent < 0 || len(t.Waves) == 0) {
+		return errors.New("a limit on silence needs waves, and can't be negative")
+	}
 	return cmp.Or(checkWaves(t.Waves, t.MaxFailed), checkWatch(t.Waves, t.Watch))
+}
+
+// sameLimits reports whether both let as many appliances fail, and stay silent.
+func (t Terms) sameLimits(other Terms) bool {
+	if t.MaxSilent == nil || other.MaxSilent == nil {
+		return t.MaxFailed == other.MaxFailed && t.MaxSilent == other.MaxSilent
+	}
+	return t.MaxFailed == other.MaxFailed && *t.MaxSilent == *other.MaxSilent
 }
 
 // String writes the terms as the flags that give them.
@@ -32,6 +45,9 @@ func (t Terms) String() string {
 		return "no waves"
 	}
 	text := fmt.Sprintf("--waves %s --max-failed %d", FormatWaves(t.Waves), t.MaxFailed)
+	if t.MaxSilent != nil {
+		text += fmt.Sprint(" --max-silent ", *t.MaxSilent)
+	}
 	if t.Watch > 0 {
 		text += fmt.Sprint(" --watch ", t.Watch)
 	}
@@ -57,7 +73,7 @@ type Run struct {
 
 // record stores the run's record. It goes without one only where the shard is halted, or has the ID as too old.
 func (r *run) record(ctx context.Context) error {
-	contents := pack(runRecord{Terms{r.Waves, r.MaxFailed, r.Watch}, r.counts.Objects})
+	contents := pack(runRecord{r.terms(), r.counts.Objects})
 	key := sha256.Sum256(append(fmt.Appendf(nil, "%q", r.Identity.Name), contents...))
 	prefix := r.plan.prefix
 	if !r.All {

@@ -35,10 +35,11 @@ type Report struct {
 	Aborted bool
 	// NoPlan means that the rollout has lost its plan, or never had one, so that no new run goes on with it.
 	NoPlan bool
-	// Author, Message, Match, Waves, MaxFailed, Watch and Overwrite are the plan's. Only Show sets them.
+	// Author, Message, Match, Waves, MaxFailed, MaxSilent, Watch and Overwrite are the plan's. Only Show sets them.
 	Author, Message, Match string
 	Waves                  []Wave
 	MaxFailed              int
+	MaxSilent              *int
 	Watch                  time.Duration
 	Overwrite              bool
 	// Hotfixes are the objects that the plan leaves alone for that reason, in order. They are not among Objects. Only Show sets them.
@@ -176,7 +177,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	}
 	report := Report{
 		Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil,
-		Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed, Watch: p.Watch, Overwrite: p.Overwrite,
+		Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed, MaxSilent: p.MaxSilent, Watch: p.Watch, Overwrite: p.Overwrite,
 	}
 	for e := range p.pages.all() {
 		if e.Skip == skipHotfix && p.undoes == nil && strings.HasPrefix(e.Object, p.under) {

@@ -27,6 +27,7 @@ type Rollout struct {
 	DryRun, PlanOnly               bool
 	Waves                          []Wave
 	MaxFailed                      int
+	MaxSilent                      *int
 	Watch                          time.Duration
 	IncludeReports, IncludeDeleted bool
 	OnlyExisting, SkipUnchanged    bool
@@ -47,11 +48,17 @@ type Counts struct {
 	Difference                                                          string
 	Aborted                                                             bool
 	Planned, Asked, Reports, Deleted, NoContents, Halted                int
-	Wave, Waves, MaxFailed, Applied, Failed, Silent                     int
+	Wave, Waves, MaxFailed                                              int
+	MaxSilent                                                           *int
+	Applied, Failed, Silent                                             int
 	Off, Held, Scheduled, RolledBack                                    int
 	Waiting, Watching                                                   bool
 	Watch, Watched                                                      time.Duration
 	Stopped                                                             Stop
+}
+
+func (r Rollout) terms() Terms {
+	return Terms{Waves: r.Waves, MaxFailed: r.MaxFailed, MaxSilent: r.MaxSilent, Watch: r.Watch}
 }
 
 func (r Rollout) check() error {
@@ -79,7 +86,7 @@ func (r Rollout) check() error {
 		}
 	}
 	return cmp.Or(checkPrefix(r.Prefix), checkSize(r.Contents), checkMessage(r.Message), checkRate(r.Rate),
-		checkWaves(r.Waves, r.MaxFailed), checkWatch(r.Waves, r.Watch))
+		r.terms().check())
 }
 
 func checkMatch(pattern string) error {

@@ -37,11 +37,11 @@ func (r *run) compareHeader() error {
 		return differs("it has other contents")
 	case p.Overwrite && !r.Overwrite:
 		return differs("it overwrites hotfixes, which every run must ask for")
-	case r.PlanOnly && len(r.Waves) > 0 && (!slices.Equal(p.Waves, r.Waves) || p.MaxFailed != r.MaxFailed || r.Watch > 0 && p.Watch != r.Watch):
+	case r.PlanOnly && len(r.Waves) > 0 && (!slices.Equal(p.Waves, r.Waves) || !p.sameLimits(r.terms()) || r.Watch > 0 && p.Watch != r.Watch):
 		if len(p.Waves) == 0 { // A run may bring waves of its own, but nothing would keep these.
 			return differs("it has no waves, and a plan never changes")
 		}
-		return differs("it has the waves %v, allows %d failures and watches for %s, and a plan never changes", p.Waves, p.MaxFailed, p.Watch)
+		return differs("it has %v, and a plan never changes", p.Terms)
 	case r.PlanOnly && r.Message != "" && p.Message != r.Message:
 		return differs("it has the message %q, and a plan never changes", p.Message)
 	}

@@ -233,7 +233,7 @@ func (w *waves) countForGate(ctx context.Context, full, counted bool) error {
 
 func (w *waves) gate(patient bool) gate {
 	return gate{
-		sizes: w.sizes, maxFailed: w.MaxFailed, open: w.log.open, exhausted: w.left == 0, patient: patient,
+		sizes: w.sizes, maxFailed: w.MaxFailed, maxSilent: w.MaxSilent, open: w.log.open, exhausted: w.left == 0, patient: patient,
 		unwatched: w.Watch > 0 && !w.log.watched[w.standing.last.number] && !w.hasWatched(),
 	}
 }

@@ -182,14 +182,25 @@ func (m *lives) count(condition func(*Appliance) bool) (n int) {
 	return n
 }
 
+// tooManyHarmed reports whether the harm is surely over a run's limits. An appliance that has failed may seem silent, as when it is off.
+func (m *lives) tooManyHarmed(spec ledgerlock.Rollout) bool {
+	isHarmed := func(a *Appliance) bool { return !a.everCloned && a.wasHarmed(m.Now()) }
+	if spec.MaxSilent == nil {
+		return m.count(isHarmed) > spec.MaxFailed
+	}
+	cutOff := m.count(func(a *Appliance) bool { return isHarmed(a) && a.Fate == IsCutOff })
+	return cutOff > *spec.MaxSilent || m.count(isHarmed) > spec.MaxFailed+*spec.MaxSilent
+}
+
 // startRun requires that a run neither commits nor succeeds if too many had been harmed when it began, or when it last waited at a gate.
 func (m *lives) startRun() {
 	spec, own := m.spec, [][]int{nil, nil, {0, 1, 2, 3}, {7, 6, 5, 4}}[m.random.IntN(4)]
 	spec.Watch = []time.Duration{0, 2 * time.Second, 2 * noticeTime}[m.random.IntN(3)]
 	number, barred := len(m.runs), false
-	judge := func() {
-		barred = m.count(func(a *Appliance) bool { return !a.everCloned && a.wasHarmed(m.Now()) }) > spec.MaxFailed
+	if number%3 == 1 {
+		spec.MaxSilent = new(number / 3 % 2)
 	}
+	judge := func() { barred = m.tooManyHarmed(spec) }
 	judge()
 	spec.Progress = func(n ledgerlock.RolloutCounts) {
 		if n.Waiting {

@@ -46,6 +46,8 @@ type Trial struct {
 	Fates     []Fate // These are in the order of the objects.
 	Waves     []ledgerlock.RolloutWave
 	MaxFailed int
+	// MaxSilent is negative if the silent count as failed.
+	MaxSilent int
 	// Watched means that each wave is watched for longer than a late fate takes.
 	Watched bool
 }
@@ -68,20 +70,33 @@ func NewTrial(random *rand.Rand) Trial {
 		}
 		trial.Fates = append(trial.Fates, fate)
 	}
+	trial.MaxSilent = random.IntN(7) - 3
 	return trial
+}
+
+// SetTerms gives a rollout the trial's waves and limits.
+func (trial Trial) SetTerms(spec *ledgerlock.Rollout) {
+	spec.Waves, spec.MaxFailed = trial.Waves, trial.MaxFailed
+	if trial.MaxSilent >= 0 {
+		spec.MaxSilent = &trial.MaxSilent
+	}
 }
 
 // end returns the bounds of the first wave that must not pass, or else of the last wave.
 func (trial Trial) end() (from, to int, stops bool) {
-	harmed := 0
+	failed, silent := 0, 0
 	for _, wave := range trial.Waves {
 		from, to = to, wave.Size(len(trial.Fates))
 		for _, fate := range trial.Fates[from:to] {
-			if !fate.succeeds() && fate != IsOff && fate != IsHeld {
-				harmed++
+			switch {
+			case fate.succeeds() || fate == IsOff || fate == IsHeld:
+			case reports[fate][0] == ledgerlock.RolloutSilent && trial.MaxSilent >= 0:
+				silent++
+			default:
+				failed++
 			}
 		}
-		if harmed > trial.MaxFailed || !slices.ContainsFunc(trial.Fates[from:to], Fate.succeeds) {
+		if failed > trial.MaxFailed || silent > max(trial.MaxSilent, 0) || !slices.ContainsFunc(trial.Fates[from:to], Fate.succeeds) {
 			return from, to, true
 		}
 	}

@@ -160,7 +160,8 @@ func TestEveryRunJudgesAWaveAlike(t *testing.T) {
 			random := rand.New(rand.NewPCG(*seed, i))
 			trial, restarts := rollouts.NewTrial(random), i%3 == 0
 			f := newFleetRig(t, trial.Fates...)
-			if f.plan.Waves, f.plan.MaxFailed = trial.Waves, trial.MaxFailed; trial.Watched {
+			trial.SetTerms(&f.plan)
+			if trial.Watched {
 				f.plan.Watch = 4 * time.Second
 			}
 			var alive []*pending[ledgerlock.RolloutCounts]
