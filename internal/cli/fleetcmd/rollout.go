@@ -53,7 +53,8 @@ It gives up once no object has answered for the length of --timeout.
 
 With --waves it takes the objects in the order of their names, or of their list. After each wave it waits for the
 reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
-length of --timeout, plus twice the --confirm-within of any agent that is confirming, the silent count as failed.
+length of --timeout, plus twice the --confirm-within of any agent that is confirming, the silent count as failed,
+or against --max-silent if that is given.
 Appliances that were off before their wave, or that a technician holds, don't count, but a wave passes only once one
 of its appliances has applied the change. It waits for those that are scheduled, whatever --timeout is.
 The same command carries a stopped rollout on, from any machine.
