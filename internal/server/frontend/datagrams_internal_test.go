@@ -283,14 +283,28 @@ func falseReplays(t *testing.T, filters *replays, commits int) (wrong int) {
 	return wrong
 }
 
-func TestFewNewDatagramsAreTakenForReplays(t *testing.T) {
+func TestNoNewDatagramIsTakenForAReplay(t *testing.T) {
 	const commits = 100_000 * int(filterSpan/time.Second)
-	must.Equal(t, falseReplays(t, newReplays(), commits) < 2*commits/1500, true)
+	must.Equal(t, falseReplays(t, newReplays(), commits), 0)
+}
+
+func TestAFullTableOfNoncesTakesNoMoreAndForgetsNone(t *testing.T) {
+	const room = mostSlots / 4 * 3
+	var table nonceTable
+	for hash := range uint64(room) {
+		must.Equal(t, table.add(hash*7, 1), isNew)
+	}
+	must.Equal(t, table.add(room*7, 1), overShare)
+	for hash := range uint64(room) {
+		must.Equal(t, table.add(hash*7, 1), seenBefore)
+		must.Equal(t, table.add(hash*7, 0), isNew)
+	}
+	must.Equal(t, len(table.slots), mostSlots)
 }
 
 func TestOneNameCannotFillTheFilterForOthers(t *testing.T) {
 	filters, scratch, taken := newReplays(), new([16]byte), 0
-	for i := range uint64(8 * largeWords) {
+	for i := range uint64(filterTables * mostSlots) {
 		var part datagram.Part
 		binary.LittleEndian.PutUint64(part.Copy[:], i)
 		if filters.add(rigStart, "thief", &part, scratch) == isNew {

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,17 +47,19 @@ const (
 	filterSpan = 10 * time.Second
 	// There are more filters than the accepted dates can fall in.
 	filters = int64(2*datagram.Window/filterSpan) + 2
-	// A nonce sets filterBits bits in one word. The first fewNonces of a span go in smallWords words, which is all that a quiet node needs,
-	// and the others in largeWords. With 100,000 commits a second at one node, it then takes
-	// one new datagram in 2,200 for a replay, and its client sends that again.
-	filterBits, fewNonces, smallWords, largeWords = 8, 1 << 11, 1 << 13, 1 << 20
+	// A filter is so many hash tables, each with its own lock. One starts with leastSlots, and doubles when three quarters are taken.
+	// So a filter has room for 6 million copies, in 64 MiB, and a quiet node's takes next to nothing.
+	filterTables, leastSlots, mostSlots = 1 << 8, 1 << 4, 1 << 15
 )
 
-// A filter that one client had filled would stop everyone's datagrams. So a secret key picks a nonce's bits, and a name may add
+// A filter that one client had filled would stop everyone's datagrams. So a secret key picks a nonce's place, and a name may add
 // only noncesOfName to a filter, after which it is sent to TLS. Names share nameCounts counts, by a secret hash.
 const noncesOfName, nameCounts = 1 << 17, 1 << 12
 
-// replays are Bloom filters. A replay may come from any address, so all loops share them.
+// replays are the filters. A replay may come from any address, so all loops share them.
+//
+// They keep 68 bits for each copy of a request. A Bloom filter is smaller, but each new datagram that it takes for a replay
+// makes its call 200 ms late. See journal/socket-to-log.md.
 type replays struct {
 	filters  [filters]atomic.Pointer[filter]
 	scramble cipher.Block
@@ -66,10 +69,15 @@ type replays struct {
 type filter struct {
 	span   int64 // This counts filterSpans since 1970.
 	byName [nameCounts]atomic.Uint32
-	small  [smallWords]atomic.Uint64
-	// large is nil until inSmall has reached fewNonces.
-	large   atomic.Pointer[[largeWords]atomic.Uint64]
-	inSmall atomic.Int64
+	tables [filterTables]nonceTable
+}
+
+// nonceTable is a hash table with linear probing. A slot is 0, or has a copy's hash above a bit for each of its parts that has come.
+// So the parts of a copy share one miss of the processor's cache.
+type nonceTable struct {
+	mu    sync.Mutex
+	slots []uint64 // Their number is a power of two.
+	taken int
 }
 
 func newReplays() *replays {
@@ -85,7 +93,7 @@ type novelty int
 const (
 	isNew novelty = iota
 	seenBefore
-	overShare // Its name may add no more, so the filter can't tell.
+	overShare // The filter is full, or the name may add no more, so it can't tell.
 )
 
 // add notes a part of an accepted date from a name. Scratch is any block that the caller owns.
@@ -98,31 +106,51 @@ func (r *replays) add(date time.Time, name string, part *datagram.Part, scratch 
 	*scratch = [aes.BlockSize]byte{}
 	copy(scratch[:], part.Copy[:])
 	r.scramble.Encrypt(scratch[:], scratch[:])
-	// The parts of a copy share a word, and so one miss of the processor's cache.
-	word, random := binary.LittleEndian.Uint32(scratch[:]), binary.LittleEndian.Uint64(scratch[8:])
-	var bits uint64
-	for i := range filterBits {
-		bits |= 1 << ((random>>(6*i) + uint64(part.Index)) % 64)
+	found := f.tables[int(scratch[8])%filterTables].add(binary.LittleEndian.Uint64(scratch[:])>>datagram.MaxParts, part.Index)
+	if found == isNew {
+		count.Add(1) // A replay does not count, or anyone who had recorded a datagram could use its name's share up.
 	}
-	if !f.set(word, bits) {
+	return found
+}
+
+func (t *nonceTable) add(hash uint64, part int) novelty {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.isFull() && len(t.slots) < mostSlots {
+		t.grow()
+	}
+	slot := t.slotOf(hash)
+	switch {
+	case *slot&(1<<part) != 0:
 		return seenBefore
+	case *slot == 0 && t.isFull():
+		return overShare
+	case *slot == 0:
+		t.taken++
 	}
-	count.Add(1) // A replay does not count, or anyone who had recorded a datagram could use its name's share up.
+	*slot |= hash<<datagram.MaxParts | 1<<part
 	return isNew
 }
 
-// set reports whether any of the bits of a word was clear.
-func (f *filter) set(word uint32, bits uint64) bool {
-	if large := f.large.Load(); large != nil {
-		return f.small[word%smallWords].Load()&bits != bits && large[word%largeWords].Or(bits)&bits != bits
+func (t *nonceTable) isFull() bool { return t.taken >= len(t.slots)/4*3 }
+
+// slotOf returns the slot that has a hash, or else the free one where it belongs.
+func (t *nonceTable) slotOf(hash uint64) *uint64 {
+	for i := hash; ; i++ {
+		if slot := &t.slots[i&uint64(len(t.slots)-1)]; *slot == 0 || *slot>>datagram.MaxParts == hash {
+			return slot
+		}
 	}
-	if f.small[word%smallWords].Or(bits)&bits == bits {
-		return false
+}
+
+func (t *nonceTable) grow() {
+	old := t.slots
+	t.slots = make([]uint64, max(2*len(old), leastSlots))
+	for _, slot := range old {
+		if slot != 0 {
+			*t.slotOf(slot >> datagram.MaxParts) = slot
+		}
 	}
-	if f.inSmall.Add(1) == fewNonces {
-		f.large.Store(new([largeWords]atomic.Uint64))
-	}
-	return true
 }
 
 func (r *replays) filterFor(date time.Time) *filter {
