@@ -28,6 +28,9 @@ const (
 	maxEarly = 2 * maxUnderWay
 )
 
+// The transport cuts a sealed message where package datagram has. This compiles only if they agree.
+var _ = [1]struct{}{}[datagram.MaxSize-transport.SafeDatagram]
+
 // flows is where a client's datagrams go.
 type flows struct {
 	address string // This is the client's own node.
@@ -66,10 +69,7 @@ func (f *flow) send(sealed []byte) (refusal error) {
 		f.early = append(f.early[max(len(f.early)+1-maxEarly, 0):], bytes.Clone(sealed))
 		return nil
 	}
-	for part := range datagram.Split(sealed) {
-		refusal = errors.Join(refusal, f.socket.Send(part))
-	}
-	return refusal
+	return transport.SendParts(f.socket, sealed)
 }
 
 func (f *flow) close() {

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ed25519"
@@ -125,16 +126,20 @@ type OpenedTicket struct {
 	key    *TicketKey
 	holder []byte // This lies in plain.
 	plain  [MaxTicket]byte
+	sealed []byte // This is a copy of the ticket, or empty if that was not authentic.
 }
 
 func (t *OpenedTicket) open(key *TicketKey, ticket []byte) bool {
-	t.ID = TicketID(ticket)
+	if key == t.key && bytes.Equal(ticket, t.sealed) {
+		return true // The parts of a request mostly come together.
+	}
+	t.ID, t.sealed = TicketID(ticket), t.sealed[:0]
 	plain, err := key.aead.Open(t.plain[:0], t.ID[keyIDSize:], ticket[len(t.ID):], t.ID[:keyIDSize])
 	if err != nil {
 		return false
 	}
 	copy(t.Keys.Down[:], plain[copy(t.Keys.Up[:], plain):])
-	t.key, t.holder = key, plain[keysSize:]
+	t.key, t.holder, t.sealed = key, plain[keysSize:], append(t.sealed, ticket...)
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -43,6 +44,19 @@ type Flow interface {
 	Close() error
 }
 
+// SendParts cuts some bytes into datagrams of SafeDatagram, and sends each as Flow.Send does.
+func SendParts(f Flow, parts []byte) (refusal error) {
+	if real, ok := f.(*udpFlow); ok && len(parts) > SafeDatagram {
+		if err := real.sendJoined(parts); !errors.Is(err, errors.ErrUnsupported) {
+			return flowError(err)
+		}
+	}
+	for part := range slices.Chunk(parts, SafeDatagram) {
+		refusal = errors.Join(refusal, f.Send(part))
+	}
+	return refusal
+}
+
 // DialFlow opens a flow, or fails with ErrNoDatagrams. It sends nothing, and waits only to look up a name.
 func DialFlow(ctx context.Context, network Network, address string) (Flow, error) {
 	if n, ok := network.(interface {
@@ -79,13 +93,13 @@ type Datagram struct {
 	Waited time.Duration
 }
 
-// PortBatch is the most datagrams that a Port receives or sends with one system call.
+// PortBatch is the most packets that a Port receives or sends with one system call.
 const PortBatch = 64
 
 // Port is one event loop's share of the datagrams that reach a listener. All of a flow's datagrams reach the same port.
 // Only that loop may call it, unless a method says otherwise.
 type Port interface {
-	// Receive returns up to PortBatch datagrams, and none if none has arrived. The caller may change them, until it calls again.
+	// Receive returns some datagrams, and fewer than PortBatch only if no more have arrived. The caller may change them, until it calls again.
 	Receive() []Datagram
 	// Buffer returns an empty slice with room for MaxDatagram bytes, which the next Send takes without a copy.
 	Buffer() []byte

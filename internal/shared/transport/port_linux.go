@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -24,6 +26,8 @@ const (
 	portMemory = 32 << 20
 	// maxPortSockets bounds the sockets with which a port makes up that memory, where net.core.rmem_max is low.
 	maxPortSockets = 16
+	// maxJoined is the room for the datagrams of one flow that the system has joined (UDP_GRO). A client sends no more at once.
+	maxJoined = 16 * SafeDatagram
 )
 
 // OpenPorts implements Listener. The TCP port is this process's alone, so no other node shares the UDP port of that number.
@@ -59,7 +63,7 @@ type udpPort struct {
 	ipv6     bool
 	in, out  batch
 	queued   int // So many of out's datagrams wait for Flush.
-	received [PortBatch]Datagram
+	received []Datagram
 
 	closing sync.RWMutex // This keeps other goroutines from reaching descriptors that have been reused.
 	closed  atomic.Bool
@@ -74,11 +78,11 @@ type batch struct {
 	vectors  [PortBatch]unix.Iovec
 	peers    [PortBatch]unix.RawSockaddrInet6 // The address of IPv4 is shorter.
 	controls [PortBatch]controlSpace
-	payloads [PortBatch][MaxDatagram]byte
+	payloads [PortBatch][]byte
 }
 
-// controlSpace holds a time and a local address, aligned as the system needs.
-type controlSpace [12]uint64
+// controlSpace holds a time, a local address and the size of joined datagrams, aligned as the system needs.
+type controlSpace [16]uint64
 
 func (c *controlSpace) bytes() []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(c)), unsafe.Sizeof(*c))
@@ -116,6 +120,7 @@ func (p *udpPort) open(address unix.Sockaddr) error {
 				return os.NewSyscallError("setsockopt", err)
 			}
 		}
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1) // Without this, datagrams just come one by one.
 		if err = unix.Bind(fd, address); err != nil {
 			return os.NewSyscallError("bind", err)
 		}
@@ -128,17 +133,22 @@ func (p *udpPort) open(address unix.Sockaddr) error {
 	return nil
 }
 
-// prepare points each header at its memory.
 func (p *udpPort) prepare() {
-	for _, b := range []*batch{&p.in, &p.out} {
-		for i := range b.headers {
-			h := &b.headers[i]
-			b.vectors[i].Base = &b.payloads[i][0]
-			b.vectors[i].SetLen(MaxDatagram)
-			h.Name, h.Iov, h.Control = (*byte)(unsafe.Pointer(&b.peers[i])), &b.vectors[i], &b.controls[i].bytes()[0]
-			h.SetIovlen(1)
-			b.offerRoom(i)
-		}
+	p.in.prepare(maxJoined)
+	p.out.prepare(MaxDatagram)
+}
+
+// prepare points each header at its memory, with payloads of a size.
+func (b *batch) prepare(size int) {
+	payloads := make([]byte, PortBatch*size)
+	for i := range b.headers {
+		h := &b.headers[i]
+		b.payloads[i] = payloads[i*size:][:size:size]
+		b.vectors[i].Base = &b.payloads[i][0]
+		b.vectors[i].SetLen(size)
+		h.Name, h.Iov, h.Control = (*byte)(unsafe.Pointer(&b.peers[i])), &b.vectors[i], &b.controls[i].bytes()[0]
+		h.SetIovlen(1)
+		b.offerRoom(i)
 	}
 }
 
@@ -169,18 +179,27 @@ func (p *udpPort) Receive() []Datagram {
 	if n == 0 {
 		return nil
 	}
-	received, now := p.received[:0], time.Now().UnixNano()
+	p.received = p.received[:0]
+	now := time.Now().UnixNano()
 	for i := range n {
 		h := &p.in.headers[i]
-		d := Datagram{Payload: p.in.payloads[i][:h.size], From: Source{Remote: p.remoteOf(&p.in.peers[i])}}
-		readControls(&d, p.in.controls[i].bytes()[:h.Controllen], now)
-		if h.Flags&unix.MSG_TRUNC != 0 {
-			d.Payload = d.Payload[:0]
-		}
-		received = append(received, d)
+		d := Datagram{From: Source{Remote: p.remoteOf(&p.in.peers[i])}}
+		each := readControls(&d, p.in.controls[i].bytes()[:h.Controllen], now)
+		p.takeApart(d, p.in.payloads[i][:h.size], cmp.Or(each, int(h.size)))
 		p.in.offerRoom(i)
 	}
-	return received
+	return p.received
+}
+
+// takeApart lists the datagrams of a payload. All but the last have the same size. One that was cut off is not authentic anyway.
+func (p *udpPort) takeApart(d Datagram, payload []byte, each int) {
+	if each == 0 || each > MaxDatagram {
+		p.received = append(p.received, d)
+		return
+	}
+	for d.Payload = range slices.Chunk(payload, each) {
+		p.received = append(p.received, d)
+	}
 }
 
 // portOf is the two bytes of an address's port, which are in the network's order.
@@ -197,11 +216,12 @@ func (p *udpPort) remoteOf(a *unix.RawSockaddrInet6) netip.AddrPort {
 	return netip.AddrPortFrom(host, binary.BigEndian.Uint16(portOf(a)))
 }
 
-func readControls(d *Datagram, controls []byte, now int64) {
+// readControls returns the size of each datagram if several have been joined, and otherwise 0.
+func readControls(d *Datagram, controls []byte, now int64) (each int) {
 	for len(controls) >= unix.SizeofCmsghdr {
 		h, data, rest, err := unix.ParseOneSocketControlMessage(controls)
 		if err != nil {
-			return
+			break
 		}
 		controls = rest
 		switch value := unsafe.Pointer(unsafe.SliceData(data)); {
@@ -211,8 +231,11 @@ func readControls(d *Datagram, controls []byte, now int64) {
 			d.From.Local = netip.AddrFrom4((*unix.Inet4Pktinfo)(value).Spec_dst)
 		case h.Level == unix.IPPROTO_IPV6 && h.Type == unix.IPV6_PKTINFO:
 			d.From.Local = netip.AddrFrom16((*unix.Inet6Pktinfo)(value).Addr).Unmap()
+		case h.Level == unix.IPPROTO_UDP && h.Type == unix.UDP_GRO:
+			each = int(*(*int32)(value))
 		}
 	}
+	return each
 }
 
 func (p *udpPort) Buffer() []byte { return p.out.payloads[p.queued][:0] }
@@ -223,7 +246,7 @@ func (p *udpPort) Send(payload []byte, to Source) {
 		panic("transport: a datagram is too long")
 	}
 	if unsafe.SliceData(payload) != &b.payloads[i][0] {
-		copy(b.payloads[i][:], payload)
+		copy(b.payloads[i], payload)
 	}
 	b.vectors[i].SetLen(len(payload))
 	b.headers[i].Namelen = p.writeRemote(&b.peers[i], to.Remote)

@@ -2,11 +2,14 @@ package transport
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -144,4 +147,29 @@ func TestBothEndsExportSecretsThatNoOtherStreamHas(t *testing.T) {
 		}
 	}
 	must.Equal(t, len(secrets), 4)
+}
+
+func TestPartsThatAreSentTogetherAreReceivedOneByOne(t *testing.T) {
+	for name, noChecksums := range map[string]int{"joined": 0, "the system refuses to join them": 1} {
+		t.Run(name, func(t *testing.T) {
+			ports, number := openPorts(t, "127.0.0.1:0", 1)
+			f, p := dialFlow(t, "127.0.0.1:"+number), ports[0]
+			must.Do(must.Get(f.(*udpFlow).conn.(*net.UDPConn).SyscallConn()).Control(func(fd uintptr) {
+				must.Do(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, noChecksums))
+			}))
+			for _, size := range []int{1, SafeDatagram, SafeDatagram + 1, 2 * SafeDatagram, 4*SafeDatagram - 1, maxJoined} {
+				sent := make([]byte, size)
+				rand.Read(sent)
+				must.Do(SendParts(f, sent))
+				for len(sent) > 0 {
+					must.Equal(t, p.Await(), true)
+					for _, d := range p.Receive() {
+						want := sent[:min(len(sent), SafeDatagram)]
+						must.Equal(t, string(d.Payload), string(want))
+						sent = sent[len(want):]
+					}
+				}
+			}
+		})
+	}
 }
