@@ -406,12 +406,12 @@ func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Durati
 	}
 	p.noteAnswer(w, now)
 	p.dropDatagram(w)
+	if f == g.own && reply.Status == pb.Reply_OK && w.request.Object != "" {
+		p.followLeader(w.at, reply.Route, now)
+	}
 	p.hearByDatagram(f, w.tag, reply, now)
 	if f == g.own {
 		p.judgeService(reply, now)
-		if reply.Status == pb.Reply_OK && w.request.Object != "" {
-			p.followLeader(reply.Route, now)
-		}
 	}
 	w.reply = reply
 	w.replied.Store(true)
@@ -443,7 +443,7 @@ func (p *Pool) hearByDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Dur
 	}
 	g.path.described(now, time.Duration(reply.QueueMs)*time.Millisecond, time.Duration(reply.BusyForMs)*time.Millisecond)
 	p.noteQueue(&g.gate, reply, tag, now)
-	if reply.SlowNode && p.leaver.leaves(now) {
+	if reply.SlowNode && !g.probesLeader() && p.leaver.leaves(now) {
 		p.leaveNode(now)
 	}
 }

@@ -43,6 +43,12 @@ type flows struct {
 	favourite favourite
 	follows   int // This counts the probes of a leader since the client last stayed with one.
 	restUntil time.Duration
+	// The latest answer was for the object with this hash, and came from the leader at this address.
+	lastAt     uint64
+	lastLeader string
+	// The client has left the node at this address, and does not follow a leader there until then.
+	shunned      string
+	shunnedUntil time.Duration
 
 	nodesStamp uint32 // This went with the last list of nodes, if stamped is set.
 	stamped    bool
@@ -293,12 +299,12 @@ func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 			c.doubt = errSilent
 			p.drop(c, errSilent) // The next call that needs a connection would only wait for that one too.
 		}
+		if f.rescues {
+			g.shunned, g.shunnedUntil = g.address, now+shunFor
+		}
 		g.own, g.other, g.address = f, g.own, f.address
 		g.gate.open()
-		g.trouble, g.favourite = nil, favourite{}
-		if g.restUntil = now; f.rescues {
-			g.restUntil += shunFor
-		}
+		g.trouble, g.favourite, g.restUntil = nil, favourite{}, now
 		p.keepHomeAt(f.address, reply.Hello.GetAddress() == f.address)
 	}
 	if g.other != nil {
@@ -332,20 +338,40 @@ func (p *Pool) leaveNode(now time.Duration) {
 	}
 }
 
-// followLeader counts an answer, and probes the node that gives most of them. The route is nil if the client's own node has given it.
-func (p *Pool) followLeader(route *pb.Route, now time.Duration) {
+// followLeader counts an answer for the object with a hash, and probes the node that gives most of them.
+// The route is nil if the client's own node has given it.
+func (p *Pool) followLeader(at uint64, route *pb.Route, now time.Duration) {
 	g := p.grams
-	if g.favourite.count(g.address, route); g.favourite.lead < datagramLead || !g.direct {
+	if g.countAnswer(at, route); g.favourite.lead < datagramLead || !g.direct {
 		return
 	}
-	if g.favourite.address == g.address {
+	leader := g.favourite.address
+	if leader == g.address {
 		g.follows = 0
-	} else if g.other == nil && now >= g.restUntil && g.favourite.address != "" {
-		p.probeOther(strings.Clone(g.favourite.address), false, now)
+	} else if g.other == nil && now >= g.restUntil && leader != "" && (leader != g.shunned || now >= g.shunnedUntil) {
+		p.probeOther(leader, false, now)
 		g.follows++
 		g.restUntil = now + host.Jitter(min(time.Second<<min(2*g.follows, 12), maxProofGap)) // It may be out of this client's reach.
 	}
 }
+
+// countAnswer keeps the favourite. If another node answers for the same object as last time, its shard has a new leader,
+// and that inherits the old one's lead. So only one call is forwarded after a change of leader.
+func (g *flows) countAnswer(at uint64, route *pb.Route) {
+	before := g.favourite
+	from := g.favourite.count(g.address, route)
+	if from != g.lastLeader {
+		from = strings.Clone(from) // The address may point into the reply's frame.
+		if at == g.lastAt && (before.address == g.lastLeader || before.address == "") {
+			g.favourite = favourite{from, max(before.lead, datagramLead)}
+		}
+		g.lastLeader = from
+	}
+	g.lastAt = at
+}
+
+// probesLeader reports whether the client is about to follow a leader.
+func (g *flows) probesLeader() bool { return g.other != nil && g.other.tag != 0 && !g.other.rescues }
 
 // rota takes addresses in turn. One that was learned may be out of reach, so the profile's own get two turns in three.
 type rota struct{ turn, stable, learned int }

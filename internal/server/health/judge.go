@@ -47,6 +47,8 @@ type Sample struct {
 	Served time.Duration
 	// Usages has each of the node's replicas of shards. The control group does not move by load.
 	Usages []Usage
+	// Forwarded counts the calls that it has passed to other nodes since it started.
+	Forwarded float64
 	// BusyRate is how many calls a second the node may lead, whatever its peers lead. Zero means as many as suit its cores.
 	BusyRate float64
 }
@@ -73,9 +75,10 @@ type Judge struct {
 	own                   *pb.HealthReport
 	majorityTrip          time.Duration
 
-	groups   map[uint32]*groupLoad
-	busyRate float64
-	busyFor  int // This counts the intervals in a row in which the node was the busier.
+	groups    map[uint32]*groupLoad
+	forwarded callRate
+	busyRate  float64
+	busyFor   int // This counts the intervals in a row in which the node was the busier.
 
 	slowerFor int          // This counts the intervals in a row in which the node was the slower.
 	slowness  *pb.Slowness // Invariant: this is nil unless own.Slow is set. It is replaced, never changed.
@@ -125,6 +128,7 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 		j.majorityTrip = max(j.majorityTrip, j.quorumTrip(others, unreached, now))
 	}
 	applied, led, leads := j.measure(now, s.Usages)
+	j.forwarded.update(s.Forwarded, now, j.election)
 	j.busyRate = cmp.Or(s.BusyRate, busyRatePerCore*cmp.Or(s.MaxCores, usualCores))
 	j.own = &pb.HealthReport{
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
@@ -203,7 +207,8 @@ func (j *Judge) compare(delay time.Duration, s Sample, leads int, peers []Peer) 
 	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(after(a), after(b)) })
 	middle := j.peers[peers[len(peers)/2].ID].report
 	judged, slower := delay, Slower
-	if led := float64(j.own.LedRate); led > max(j.busyRate, unevenBy*float64(middle.LedRate)) {
+	// A call costs the node that forwards it about as much as leading adds to following.
+	if taken := float64(j.own.LedRate) + j.forwarded.rate; taken > max(j.busyRate, unevenBy*float64(middle.LedRate)) {
 		slower = farSlower // Its load may be the cause, and would slow the peer as much. Evening that out comes first.
 	} else if j.slowness != nil && leads == 0 {
 		judged += delay / 4 // It looks better without its work, and on the border it would come and go.

@@ -20,12 +20,25 @@ const (
 	pledgedFor = 2
 )
 
+// callRate follows a count of calls.
+type callRate struct {
+	rate       float64 // This is in calls a second, over about the last time-out.
+	count      float64
+	measuredAt time.Duration
+}
+
+func (r *callRate) update(count float64, now, election time.Duration) {
+	if passed := now - r.measuredAt; passed > 0 {
+		r.rate += (max(count-r.count, 0)/passed.Seconds() - r.rate) * (1 - math.Exp(-float64(passed)/float64(election)))
+	}
+	r.count, r.measuredAt = count, now
+}
+
 // groupLoad is what the judge knows of one group's calls. Followers count them too, so a new leader knows them at once.
 type groupLoad struct {
 	Usage
-	rate       float64 // This is in calls a second, over about the last time-out.
-	measuredAt time.Duration
-	coolAt     time.Duration // This is when it was last found not to be hot.
+	callRate
+	coolAt time.Duration // This is when it was last found not to be hot.
 	// The node has begun to hand the group to this peer, and counts it as the peer's until a time.
 	pledgedTo    uint32
 	pledgedUntil time.Duration
@@ -36,13 +49,11 @@ func (j *Judge) measure(now time.Duration, usages []Usage) (applied, led float64
 	for _, u := range usages {
 		g := j.groups[u.Group]
 		if g == nil {
-			g = &groupLoad{Usage: u, measuredAt: now, coolAt: now}
+			g = &groupLoad{callRate: callRate{count: u.Calls, measuredAt: now}, coolAt: now}
 			j.groups[u.Group] = g
 		}
-		if passed := now - g.measuredAt; passed > 0 {
-			g.rate += (max(u.Calls-g.Calls, 0)/passed.Seconds() - g.rate) * (1 - math.Exp(-float64(passed)/float64(j.election)))
-		}
-		g.Usage, g.measuredAt = u, now
+		g.Usage = u
+		g.update(u.Calls, now, j.election)
 		if applied += g.rate; u.Leads {
 			led, leads = led+g.rate, leads+1
 		}

@@ -41,6 +41,7 @@ func (n *node) watchHealth() {
 			sample.Busy = max(processor.busyShare, sample.Cores/sample.MaxCores)
 		}
 		sample.Served = served.measure(now, &n.metrics.commit)
+		sample.Forwarded = float64(n.router.Forwarded())
 		usages = n.shards.Usages(usages)
 		sample.Usages, sample.BusyRate = usages, float64(n.config.Pace.BusyRate)/6
 		if m := n.Map(); m != known {

@@ -92,12 +92,14 @@ func (t *throttle) overloaded() bool {
 	return t.earning && t.proposer.saturated() && t.proposer.Backlog() >= largeEntry
 }
 
+func (t *throttle) isInStep(follower uint64) bool { return slices.Contains(t.inStep, follower) }
+
 // slowestInStep returns the index up to which all followers in step have the log.
 func (t *throttle) slowestInStep() uint64 {
 	slowest := uint64(math.MaxUint64)
 	if len(t.inStep) > 0 {
 		t.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			if slices.Contains(t.inStep, id) {
+			if t.isInStep(id) {
 				slowest = min(slowest, p.Match)
 			}
 		})
