@@ -133,7 +133,8 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 	j.own = &pb.HealthReport{
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
 		LatenessUs: j.lateness.figure.Microseconds(), Cores: s.Cores, WaitingUs: s.Waiting.Microseconds(), LastWriteUs: s.LastWrite.Microseconds(),
-		PeakUs: (j.write.peak + peakTrip).Microseconds(), AppliedRate: uint32(applied), LedRate: uint32(led), Busy: float32(fullness(s.Busy, s.Served, j.election)),
+		PeakUs: (j.write.peak + peakTrip).Microseconds(), AppliedRate: uint32(applied), LedRate: uint32(led),
+		ForwardedRate: uint32(j.forwarded.rate), Busy: float32(fullness(s.Busy, s.Served, j.election)),
 	}
 	heard, needed := j.measures(heard)
 	j.reviewLoad(now, heard)
@@ -207,8 +208,7 @@ func (j *Judge) compare(delay time.Duration, s Sample, leads int, peers []Peer) 
 	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(after(a), after(b)) })
 	middle := j.peers[peers[len(peers)/2].ID].report
 	judged, slower := delay, Slower
-	// A call costs the node that forwards it about as much as leading adds to following.
-	if taken := float64(j.own.LedRate) + j.forwarded.rate; taken > max(j.busyRate, unevenBy*float64(middle.LedRate)) {
+	if workOf(j.own) > max(j.busyRate, unevenBy*workOf(middle)) {
 		slower = farSlower // Its load may be the cause, and would slow the peer as much. Evening that out comes first.
 	} else if j.slowness != nil && leads == 0 {
 		judged += delay / 4 // It looks better without its work, and on the border it would come and go.

@@ -34,6 +34,11 @@ func conditionOf(r *pb.HealthReport) Condition {
 
 func delayOf(r *pb.HealthReport) time.Duration { return micros(r.GetWriteUs() + r.GetRoundTripUs()) }
 
+// workOf is in calls a second. Forwarding a call costs about as much as leading adds to following.
+func workOf(r *pb.HealthReport) float64 {
+	return float64(r.GetLedRate()) + float64(r.GetForwardedRate())
+}
+
 func micros(n int64) time.Duration { return time.Duration(n) * time.Microsecond }
 
 // peer is what a node has heard from another.

@@ -94,11 +94,12 @@ type HealthReport struct {
 	Unreached   []uint32    `protobuf:"varint,410,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                 // the nodes of its groups to which its link is broken
 	Room        *ClientRoom `protobuf:"bytes,460,opt,name=room,proto3" json:"room,omitempty"`
 	// Release 0.5 sets none of these.
-	PeakUs      int64   `protobuf:"varint,1300,opt,name=peak_us,json=peakUs,proto3" json:"peak_us,omitempty"`                // write_us and round_trip_us together, as only the worst four recent intervals reach them
-	Recovering  bool    `protobuf:"varint,1301,opt,name=recovering,proto3" json:"recovering,omitempty"`                      // it is quick again, though slow is still set
-	AppliedRate uint32  `protobuf:"varint,1302,opt,name=applied_rate,json=appliedRate,proto3" json:"applied_rate,omitempty"` // calls a second in all of its replicas
-	LedRate     uint32  `protobuf:"varint,1303,opt,name=led_rate,json=ledRate,proto3" json:"led_rate,omitempty"`             // the part of that in the groups which it leads
-	Busy        float32 `protobuf:"fixed32,1304,opt,name=busy,proto3" json:"busy,omitempty"`                                 // the share of its processors' time that is taken, by anything
+	PeakUs        int64   `protobuf:"varint,1300,opt,name=peak_us,json=peakUs,proto3" json:"peak_us,omitempty"`                      // write_us and round_trip_us together, as only the worst four recent intervals reach them
+	Recovering    bool    `protobuf:"varint,1301,opt,name=recovering,proto3" json:"recovering,omitempty"`                            // it is quick again, though slow is still set
+	AppliedRate   uint32  `protobuf:"varint,1302,opt,name=applied_rate,json=appliedRate,proto3" json:"applied_rate,omitempty"`       // calls a second in all of its replicas
+	LedRate       uint32  `protobuf:"varint,1303,opt,name=led_rate,json=ledRate,proto3" json:"led_rate,omitempty"`                   // the part of that in the groups which it leads
+	Busy          float32 `protobuf:"fixed32,1304,opt,name=busy,proto3" json:"busy,omitempty"`                                       // the share of its processors' time that is taken, by anything
+	ForwardedRate uint32  `protobuf:"varint,1305,opt,name=forwarded_rate,json=forwardedRate,proto3" json:"forwarded_rate,omitempty"` // calls a second that other nodes answer for it
 	// These time a round trip.
 	SentUs        int64 `protobuf:"varint,9,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`  // by the sender's clock
 	EchoUs        int64 `protobuf:"varint,10,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"` // sent_us of the receiver's oldest report that has not been echoed yet, or 0
@@ -238,6 +239,13 @@ func (x *HealthReport) GetLedRate() uint32 {
 func (x *HealthReport) GetBusy() float32 {
 	if x != nil {
 		return x.Busy
+	}
+	return 0
+}
+
+func (x *HealthReport) GetForwardedRate() uint32 {
+	if x != nil {
+		return x.ForwardedRate
 	}
 	return 0
 }
@@ -398,7 +406,7 @@ var File_health_proto protoreflect.FileDescriptor
 const file_health_proto_rawDesc = "" +
 	"\n" +
 	"\fhealth.proto\x12\n" +
-	"ledgerlock\"\x9b\x04\n" +
+	"ledgerlock\"\xc3\x04\n" +
 	"\fHealthReport\x12\x19\n" +
 	"\bwrite_us\x18\x01 \x01(\x03R\awriteUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x03R\x06syncUs\x12\"\n" +
@@ -423,7 +431,9 @@ const file_health_proto_rawDesc = "" +
 	"\bled_rate\x18\x97\n" +
 	" \x01(\rR\aledRate\x12\x13\n" +
 	"\x04busy\x18\x98\n" +
-	" \x01(\x02R\x04busy\x12\x17\n" +
+	" \x01(\x02R\x04busy\x12&\n" +
+	"\x0eforwarded_rate\x18\x99\n" +
+	" \x01(\rR\rforwardedRate\x12\x17\n" +
 	"\asent_us\x18\t \x01(\x03R\x06sentUs\x12\x17\n" +
 	"\aecho_us\x18\n" +
 	" \x01(\x03R\x06echoUs\x12\x17\n" +

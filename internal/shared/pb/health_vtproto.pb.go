@@ -40,6 +40,7 @@ func (m *HealthReport) CloneVT() *HealthReport {
 	r.AppliedRate = m.AppliedRate
 	r.LedRate = m.LedRate
 	r.Busy = m.Busy
+	r.ForwardedRate = m.ForwardedRate
 	r.SentUs = m.SentUs
 	r.EchoUs = m.EchoUs
 	r.HeldUs = m.HeldUs
@@ -164,6 +165,9 @@ func (this *HealthReport) EqualVT(that *HealthReport) bool {
 	if this.Busy != that.Busy {
 		return false
 	}
+	if this.ForwardedRate != that.ForwardedRate {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -256,6 +260,13 @@ func (m *HealthReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForwardedRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardedRate))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Busy != 0 {
 		i -= 4
@@ -571,6 +582,9 @@ func (m *HealthReport) SizeVT() (n int) {
 	}
 	if m.Busy != 0 {
 		n += 6
+	}
+	if m.ForwardedRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForwardedRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1048,6 +1062,25 @@ func (m *HealthReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Busy = float32(math.Float32frombits(v))
+		case 1305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardedRate", wireType)
+			}
+			m.ForwardedRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardedRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
