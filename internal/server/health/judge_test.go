@@ -33,6 +33,7 @@ type rig struct {
 	silent      [3]bool
 	sameAnchors bool
 	rate        float64 // Each node leads a group with so many calls a second, unless it is slow.
+	forwarded   [3]float64
 	everSlow    [3]bool
 }
 
@@ -50,7 +51,7 @@ func (r *rig) run(d time.Duration) {
 			others := []Peer{{ID: uint32(i+1) % 3, SameAnchors: r.sameAnchors}, {ID: uint32(i+2) % 3, SameAnchors: r.sameAnchors}}
 			sample := r.samples[i]
 			r.lastWrites[i] = cmp.Or(sample.Write, r.lastWrites[i])
-			sample.LastWrite = r.lastWrites[i]
+			sample.LastWrite, sample.Forwarded = r.lastWrites[i], r.forwarded[i]*r.now.Seconds()
 			for group := range uint32(3) {
 				sample.Usages = append(sample.Usages, Usage{Group: group, Leads: group == uint32(i) && !j.Own().Slow, Calls: r.rate * r.now.Seconds()})
 			}
@@ -126,6 +127,20 @@ func TestAMildlySlowNodeGivesWayToPeersWithTimeToSpare(t *testing.T) {
 	r.samples[0].Write = 35 * ms
 	must.Equal(t, r.until(true) <= 900*ms, true)
 	must.Equal(t, r.judges[0].DelaysClients(), false)
+}
+
+// A node that has passed a hot shard on still forwards its calls for a while.
+func TestForwardingExcusesADelayOnlyIfPeersForwardLess(t *testing.T) {
+	for forwarded, slow := range map[[3]float64]bool{{4000, 0, 0}: false, {4000, 4000, 4000}: true} {
+		r := newRig()
+		r.rate, r.forwarded = 4000, forwarded
+		calm := Sample{Write: 20 * ms, Busy: 0.7, Served: 13 * ms}
+		r.samples = [3]Sample{calm, calm, calm}
+		r.run(5 * time.Second)
+		r.samples[0].Write = 35 * ms
+		r.run(5 * time.Second)
+		must.Equal(t, r.everSlow[0], slow)
+	}
 }
 
 // After a power cut, one node has joined its anchors and writes, while its peers are still waiting for theirs.

@@ -297,6 +297,30 @@ func TestDatagramsGoToTheLeader(t *testing.T) {
 	must.Equal(t, k.process.Flows()[0].To, "a")
 }
 
+func TestOneForwardedCallTakesAClientToItsShardsNewLeader(t *testing.T) {
+	for name, fail := range map[string]func(*server){
+		"slow":   func(s *server) { s.Delay = 100 * time.Millisecond },
+		"killed": (*server).kill,
+	} {
+		for _, others := range [][]string{{"b", "c"}, {"c", "b"}} { // In one of these, its first choice does not lead.
+			t.Run(name+"/"+others[0], func(t *testing.T) {
+				c := newRoomyCluster(t)
+				k := c.newTicketed("a", others[0], others[1])
+				for range 20 {
+					k.commitsByDatagram()
+				}
+				fail(c.a)
+				c.RunFor(3 * time.Second)
+				k.commitNext()
+				c.RunFor(5 * time.Second)
+				must.Equal(t, len(k.process.Flows()), 1)
+				to := k.process.Flows()[0].To
+				must.Equal(t, to == "b" && c.b.replica().GetLeader() || to == "c" && c.c.replica().GetLeader(), true)
+			})
+		}
+	}
+}
+
 func TestACallerInDoubtSoonNoticesAHeal(t *testing.T) {
 	c := newCluster(t)
 	k := c.newTicketed()
