@@ -129,6 +129,7 @@ func (c *Session) Serve(loops *frontend.Server, stream transport.Stream, hello *
 	c.all.served.Add(1)
 	if c.Who.Role == pki.Client {
 		c.all.shortage.arrivals.Add(1)
+		c.all.appointments.arrive()
 	}
 	c.stream, c.pingsWhenAsked = stream, hello.PingsWhenAsked
 	c.all.noteArrival(hello)

@@ -1,0 +1,81 @@
+package session
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// A ping with would_move asks when its client may connect, as a watching agent does after an outage. The node gives out those times
+// at the rate of its spare handshakes. See journal/storms-by-datagram.md.
+
+const (
+	// So many may come at once, but no more than a second's worth. Any more are a crowd.
+	mostAtOnce = 100
+	// A crowd first needs its heads and verdicts, and one handshake costs as much as ten of those.
+	// So its first seconds get only a share of the rate.
+	headsFirstFor, headsFirstShare = 4 * time.Second, 8
+	// Nobody waits for longer than this.
+	latestAppointment = 170 * time.Second
+	// Those who have not come this long after the last time that was given out are no longer expected.
+	latestArrival = 5 * time.Second
+)
+
+// appointments spaces those connections out. The zero value is ready.
+type appointments struct {
+	mu sync.Mutex
+	// last is the latest time that was given out, plus the time that the rate needs for those who may come at once.
+	last time.Duration
+	// fullRateAt is when the present crowd's first seconds end.
+	fullRateAt time.Duration
+	// expected counts the clients that have been given a time, and have not connected. One may be in its handshake long after that time.
+	expected int
+	// roomAt is when the dead connections will have gone, since the node last found that it lacks room for all who are to come.
+	roomAt time.Duration
+}
+
+// appoint gives a client its time. A node that would have to turn it away first looks for dead connections (dead.go).
+func (s *Set) appoint() time.Duration {
+	after, short := s.appointments.next(s.Runtime.Elapsed(), s.listener.SpareHandshakes(), s.listener.Room().Left)
+	if short {
+		s.shortage.foreseen.Store(true)
+	}
+	return after
+}
+
+// next also reports whether those who have yet to come would fill the room. The time is then after a test of the quiet connections.
+func (a *appointments) next(now time.Duration, perSecond, room int) (after time.Duration, short bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	interval := time.Second / time.Duration(perSecond)
+	burst := interval * time.Duration(min(perSecond, mostAtOnce))
+	if now > a.last+latestArrival {
+		a.expected = 0
+	}
+	short = a.expected >= room
+	a.expected++
+	at := max(a.last, now) - burst
+	switch {
+	case short && now >= a.roomAt:
+		a.roomAt = now + testTime + 3*roomCheckEvery // A check begins the test, and another ends it.
+		at = max(at, a.roomAt)
+	case at < now:
+		a.fullRateAt = now + headsFirstFor
+	case at < a.fullRateAt:
+		interval *= headsFirstShare
+	}
+	at = min(at+interval, now+latestAppointment)
+	a.last = at + burst
+	if at == now+latestAppointment { // The schedule is full, and those beyond it must not all come together.
+		return host.Jitter(latestAppointment), short
+	}
+	return max(at-now, 0), short
+}
+
+// arrive counts a client that has connected.
+func (a *appointments) arrive() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expected = max(a.expected-1, 0)
+}
