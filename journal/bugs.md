@@ -76,7 +76,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.
 - [watch-ignores-timeout-while-behind](bugs/watch-ignores-timeout-while-behind.md): A watch that was behind ignored its time-out in an outage.
-- [write-just-after-a-loss-stays-unknown](bugs/write-just-after-a-loss-stays-unknown.md) (open): A write just after an accepted loss stays unknown.
+- [write-just-after-a-loss-stays-unknown](bugs/write-just-after-a-loss-stays-unknown.md): A write just after an accepted loss stays unknown.
 - [write-of-another-directory-passes-reconcile](bugs/write-of-another-directory-passes-reconcile.md) (a limit): `reconcile` did not stop a running write that used another state directory.
 - [zero-padded-version-is-octal](bugs/zero-padded-version-is-octal.md): A number with a leading zero was read as octal.
 
@@ -343,8 +343,8 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
-- [lost-parts-cause-no-fallback](bugs/lost-parts-cause-no-fallback.md) (open): A path that passes probes and drops parts keeps its client on datagrams.
-- [quick-replacement-strands-idle-clients](bugs/quick-replacement-strands-idle-clients.md) (open): An idle client loses a cluster whose nodes are all replaced quickly.
+- [lost-parts-cause-no-fallback](bugs/lost-parts-cause-no-fallback.md): A path that passes probes and drops parts keeps its client on datagrams.
+- [quick-replacement-strands-idle-clients](bugs/quick-replacement-strands-idle-clients.md): An idle client loses a cluster whose nodes are all replaced quickly.
 - [refused-dial-lengthens-first-wait](bugs/refused-dial-lengthens-first-wait.md): A refused dial made a new client wait over a second for a node that hangs.
 - [resealed-attempt-waits-for-itself](bugs/resealed-attempt-waits-for-itself.md): After a rotation, a large commit on a thin link waited for its own next attempt.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.

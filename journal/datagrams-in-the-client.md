@@ -43,9 +43,9 @@ On two cores of that machine at a load average near 300, both collapsed: datagra
 
 - **A loss or an emergency is on no schedule.** With keys predicted for a whole period, the first commit after an accepted loss had an ID below the new floor, and stayed unknown for good.
   We thought of minting a new ID when the only copy is answered as too old. But that status has no proof, so the thief of a ticket key could have a change committed twice.
-  Now a prediction holds for 10 s after a shard last answered. That costs a round trip for a client that commits less often, and leaves [a window of 10 s](bugs/write-just-after-a-loss-stays-unknown.md) for a loss.
+  Now a prediction holds for 10 s after a shard last answered. That costs a round trip for a client that commits less often, and the command that accepts a loss [waits those 10 s out](bugs/write-just-after-a-loss-stays-unknown.md).
   That for an emergency [is closed](bugs/commit-just-after-an-emergency-is-closed.md).
-- **News comes by polling.** An idle client was stranded when all its nodes were replaced within seconds. It now pings about as often as TCP's keep-alives went, which leaves a window of 30 s, or 4 minutes on a distant link.
+- **News comes by polling.** An idle client was stranded when all its nodes were replaced within seconds. It now pings about as often as TCP's keep-alives went, which leaves a window of 30 s, or 4 minutes on a distant link. `node remove` [waits that out](bugs/quick-replacement-strands-idle-clients.md).
   Keeping the connection open would close that, but a node would again need a file and 17 KiB for each client.
 
 ## The saved ticket

@@ -64,7 +64,7 @@ A review of both sides found two faults, both in the client. Neither could give 
 | Revocations | **Fixed:** a revoked client went on predicting its keys for 10 s. All its writes in that time were sent, and ended as `Unknown`, where a connected client's are errors. Now only the first does. |
 | Congestion | A client has at most four calls under way, doubles its time-outs up to 4 s, and sends no copy while a probe is unanswered. It has no congestion window. A lost part costs a whole new copy. |
 
-**Loss that lets probes through never causes a fallback.** In the simulator, on a path that dropped the second datagram of each burst, every commit of 1 KiB took 3 to 4.8 s.
+**Loss that lets probes through never causes a fallback.** In the simulator, on a path that dropped the second datagram of each burst, every commit of 1 KiB took 3 to 4.8 s. A probe [now has as many parts as its call](bugs/lost-parts-cause-no-fallback.md).
 With 15% of datagrams lost each way and a quarter delayed by up to 1.5 s, 9 of 100 commits of up to 5 KB had no verdict within 4 s. TCP was left alone in both tests.
 
 ## Overload

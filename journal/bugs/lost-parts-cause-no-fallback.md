@@ -1,6 +1,6 @@
 # A path that passes probes and drops parts keeps its client on datagrams
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,15 @@ A probe is one datagram, so the path counts as working. A call goes over TLS aft
 
 ## Fix
 
-None has been built. A call that runs out of copies could count as a miss of the path, and the probe that proves the path again could have two parts.
+A probe has as many datagrams as the call that is in doubt, so it fails where that does, and the client falls back within a second.
+The probe that proves the path again has as many too, also after a restart. Counting a call that runs out of copies as a miss would not have been enough: that takes 3 s, and a short probe would have proved the path again at once.
+
+A pong still has one datagram. So a read of contents that runs out of copies now sends such reads over TLS for ten minutes.
 
 ## Test
 
-`scenario.TestAClientLeavesAPathThatDropsTheSecondPartOfEachCall` is expected to fail.
+`scenario.TestAClientLeavesAPathThatDropsTheSecondPartOfEachCall`. As a known issue it allowed one commit of any length. It now allows that one a second, and the others 150 ms.
 
 ## Cost
 
-None.
+The probe for a commit of 1 KiB is two datagrams in place of one.

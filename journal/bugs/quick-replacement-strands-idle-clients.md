@@ -1,6 +1,6 @@
 # An idle client loses a cluster whose nodes are all replaced quickly
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,13 +16,18 @@ A client without a connection learns of nodes when it pings: every 15 to 30 s, o
 
 ## Fix
 
-None has been built. `node remove` could keep the oldest node until a newer one has been in the map for over 4 minutes, as it [already waits](idle-client-stranded.md) after a dead node's removal.
-Wait five minutes before you remove the last of the old nodes, or put DNS names or a load balancer in the profiles.
+`node add` notes in the map which nodes are new, and since when. `node remove` keeps the last of the older ones until 4.5 minutes after the latest addition, as it [already waits](idle-client-stranded.md) after a dead node's removal.
+A cluster that is wholly on loopback has no distant clients, and waits 40 s.
+
+We also thought of having the node tell its clients, but a NAT has forgotten them by then. Or a node could record when its clients will next ask. It would lose that in a restart, which their tickets survive.
+
+A client that is off or cut off meanwhile still needs one node of its last list, as in 0.5. So does one whose last old node dies.
 
 ## Test
 
-`scenario.TestAnIdleClientWithoutAConnectionHearsOfNewNodes` is expected to fail.
+`scenario.TestAnIdleClientWithoutAConnectionHearsOfNewNodes`, on a near link and a distant one. It used to change the map directly, and now waits for as long as the command does.
+`deploy.TestTheLastOlderNodeStaysUntilIdleClientsHaveHeardOfTheNewcomers` has the rule.
 
 ## Cost
 
-None.
+Replacing all of a cluster's nodes takes at least 4.5 minutes.

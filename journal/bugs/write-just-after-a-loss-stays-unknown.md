@@ -1,6 +1,6 @@
 # A write just after an accepted loss stays unknown
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,14 +16,19 @@ A loss raises the shard's floor, and only connections are told. A client that pr
 
 ## Fix
 
-`NewID` had the same gap, and now asks a node unless it has a connection, as in 0.5. So pass its ID with `WithID`.
-None has been built for a write's own ID. Asking first would double the round trips of every commit by datagram. Taking a new ID after `TOO_OLD` is unsafe, since that status has no proof.
-A signed statement that the ID was below the floor when its request first arrived might do. So might a shard that serves its new epoch only 10 s after every node has the floor.
+`accept-loss` ends only 10 s after the new shard serves, and a moment more for the map to reach every node. By then each client has either had an answer, which names the floor, or asks before it writes.
+So a write that begins after the command has ended gets a good ID. One that begins while it runs may still be too old to tell, as may any write that met the lost shard. `NewID` asks a node unless it has a connection.
+
+| Other way | Why not |
+|---|---|
+| Ask before every write | It would double the round trips of every commit by datagram. |
+| Take a new ID after `TOO_OLD` | That status has no proof. Even a signed one would not show that no other copy had committed, in a part of the log that is now a hole. |
+| Serve the new epoch only 10 s after every node has the floor | The same writes would end in the same way, and the shard would be down for 10 s longer. |
 
 ## Test
 
-`scenario.TestAWriteKnowsOfALossThatHasJustBeenAccepted` is expected to fail. `scenario.TestNewIDKnowsOfALossThatHasJustBeenAccepted` passes.
+`scenario.TestAWriteKnowsOfALossThatHasJustBeenAccepted`, which now waits as the command does, and `scenario.TestNewIDKnowsOfALossThatHasJustBeenAccepted`, which does not.
 
 ## Cost
 
-`NewID` takes a round trip for a client without a connection, and a second if that client is cut off.
+The command takes 11 s longer, though the shard serves meanwhile. `NewID` takes a round trip for a client without a connection, and a second if that client is cut off.

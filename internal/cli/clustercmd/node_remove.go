@@ -63,7 +63,7 @@ func (r *resizing) keepNode(name string) error {
 func (r *resizing) removeNode(before *pb.ClusterMap, name string, destroyed bool) error {
 	wait, folder, runs := r.resizer.PrepareRemoval(r.Ctx, before, name)
 	if wait > 0 {
-		cli.Note(r.Cmd, "waiting %s, so that the idle clients of a dead node can still find %s", wait.Round(time.Second), name)
+		cli.Note(r.Cmd, "waiting %s, so that idle clients can still find the cluster through %s", wait.Round(time.Second), name)
 		r.Timer.Reset(wait + r.Timeout)
 		host.Sleep(r.Ctx, host.Real, wait)
 	}

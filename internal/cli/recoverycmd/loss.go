@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 )
@@ -70,6 +71,11 @@ If the command is interrupted, run it again.`,
 				cli.Note(cmd, "UNKNOWN: no anchors vouch for the IDs that were decided by %s. %s", cli.Harmless(strings.Join(names, ", ")), rescue.FloorByClocks)
 			}
 			next, err := admin.Accept(c.Ctx, plan)
+			if err == nil {
+				cli.Note(cmd, "shard %d serves. Waiting %s, until every client has heard of that", next.Id, link.PredictFor)
+				c.Timer.Reset(2*link.PredictFor + f.Timeout)
+				err = admin.AwaitClients(c.Ctx)
+			}
 			if err != nil {
 				return fmt.Errorf("%w\nTo go on, run the command again", err)
 			}

@@ -51,6 +51,7 @@ type Call struct {
 	tag         uint64
 	copiedAt    time.Duration // Its last copy was sent then.
 	resendAt    time.Duration
+	parts       int  // Its last copy had so many datagrams.
 	padding     int  // Its reply needs a request of this size.
 	needsTLS    bool // Datagrams won't do for it.
 	asksForSlot bool // It is the ping of SlotToConnect.

@@ -426,7 +426,9 @@ func (p *Pool) distrust(c *conn, why error) {
 	}
 	if p.main != nil && p.main.node == c.node {
 		p.main.doubt, p.main.trouble = why, why
-		p.startSearch()
+		if !p.wakeWatches() {
+			p.startSearch()
+		}
 	}
 	if p.usesDatagrams() && p.grams.address == c.address {
 		p.leaveNode(p.rt.Elapsed())

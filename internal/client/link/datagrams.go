@@ -43,6 +43,7 @@ type datagrams struct {
 	signers    []uint64      // The client has the certificates of these. The latest is first.
 	busyUntil  time.Duration // Until then the client is busy.
 	largeUntil time.Duration // Until then contents are taken to be too large.
+	lostParts  int           // The call that last made the client fall back had so many datagrams.
 	heardAt    time.Duration
 	refusals   int   // So many tickets have been refused since then.
 	trouble    error // This is the latest sign of trouble, for the error of a call that runs out of time.
@@ -122,6 +123,9 @@ func (p *Pool) reviewDatagram(ctx context.Context, w *Call, now time.Duration) (
 	case now < w.resendAt:
 		wait = min(wait, w.resendAt-now)
 	case w.copies-w.taken >= maxCopies:
+		if w.request.GetRead().GetContents() { // Its reply may have more parts than a pong, and than the path lets through.
+			g.largeUntil = now + largeFor
+		}
 		p.sendOverTLS(w)
 		return 0
 	default:
@@ -186,6 +190,7 @@ func (p *Pool) fallBack(now time.Duration) {
 	if g.path.stage == unproven {
 		return
 	}
+	g.lostParts = g.probeParts()
 	g.path.fallBack(now)
 	for g.wakeCalls(); len(g.pending) > 0; {
 		p.dropDatagram(g.pending[0])
@@ -238,9 +243,9 @@ func (p *Pool) sendCopy(w *Call, now time.Duration) {
 		padding = max(padding, certificatePadding)
 	}
 	if w.commit == nil {
-		p.sendDatagrams(p.ownFlow(), w.tag, request, padding, now)
+		w.parts = p.sendDatagrams(p.ownFlow(), w.tag, request, padding, now)
 	} else {
-		p.sendDatagrams(p.ownFlow(), w.tag, pb.WithCommit{Request: request, Transaction: w.commit}, padding, now)
+		w.parts = p.sendDatagrams(p.ownFlow(), w.tag, pb.WithCommit{Request: request, Transaction: w.commit}, padding, now)
 	}
 }
 
@@ -263,7 +268,8 @@ const maxSealed = datagram.MaxParts * datagram.MaxSize
 // sealBuffers have room for a request in both forms.
 var sealBuffers = sync.Pool{New: func() any { return new([2*maxSealed + datagram.MaxSize]byte) }}
 
-func (p *Pool) sendDatagrams(f *flow, tag uint64, request encodable, padding int, now time.Duration) {
+// sendDatagrams returns how many the request has taken.
+func (p *Pool) sendDatagrams(f *flow, tag uint64, request encodable, padding int, now time.Duration) (parts int) {
 	g, buffer := p.grams, sealBuffers.Get().(*[2*maxSealed + datagram.MaxSize]byte)
 	defer sealBuffers.Put(buffer)
 	plain := buffer[:request.SizeVT()]
@@ -273,6 +279,7 @@ func (p *Pool) sendDatagrams(f *flow, tag uint64, request encodable, padding int
 	if f.send(sealed) != nil {
 		p.noteRefusal(f)
 	}
+	return (len(sealed) + datagram.MaxSize - 1) / datagram.MaxSize
 }
 
 // tellByDatagram is Tell without a connection.

@@ -250,14 +250,25 @@ func (g *datagrams) callBack(address string, now time.Duration) {
 	}
 }
 
-// probe sends a ping that fills a datagram, and whose pong does too.
+// probeParts is how many datagrams a probe fills. It has as many as the call that is in doubt, since a path may drop the rest of each burst.
+func (g *datagrams) probeParts() int {
+	switch {
+	case g.path.stage == unproven:
+		return max(g.lostParts, 1)
+	case len(g.pending) > 0:
+		return max(g.pending[0].parts, 1)
+	}
+	return 1
+}
+
+// probe sends a ping that fills those, and whose pong fills one.
 func (p *Pool) probe(f *flow, now time.Duration) {
 	if f.tag == 0 {
 		f.tag, f.copies = newTag(), 0
 	}
 	f.copies, f.probedAt = f.copies+1, now
 	request := &pb.Request{PatienceMs: p.grams.patienceMs, Call: &pb.Request_Ping{Ping: &pb.Ping{WantsPadding: true}}}
-	p.sendDatagrams(f, f.tag, request, datagram.MaxSize, now)
+	p.sendDatagrams(f, f.tag, request, p.grams.probeParts()*datagram.MaxSize, now)
 }
 
 // probeOther probes an address from a new socket, which a load balancer may pass to another node.

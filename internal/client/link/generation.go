@@ -47,16 +47,16 @@ func (p *Pool) forgetPredictedKeys() {
 const (
 	// rotationTakes is about the longest that shards take to follow a rotation that is due.
 	rotationTakes = 3 * time.Second
-	// No schedule foretells an accepted loss, which would leave a write's new ID too old to tell.
-	// So a client that has heard nothing for this long asks first.
-	predictFor = 10 * time.Second
+	// PredictFor is how long a client goes by its last answer, before it asks first. No schedule foretells an accepted loss,
+	// which would leave a write's new ID too old to tell. So the command that accepts one waits for as long.
+	PredictFor = 10 * time.Second
 )
 
 // predict goes by the schedule. A request that is sealed for the last generation still commits under the next, and one that is
 // sealed for the next is turned back unless that is the active one. So a wrong guess costs a round trip, and is never a verdict.
 func (k *keyNews) predict(now, period time.Duration) proof.KeyGeneration {
 	switch due := max(k.dueAt, k.informedAt); {
-	case now >= k.informedAt+predictFor:
+	case now >= k.informedAt+PredictFor:
 	case k.dueAt == 0 && now < due+period/2, k.dueAt != 0 && now < due+min(period/4, rotationTakes):
 		return k.generation
 	case k.dueAt != 0 && now < k.dueAt+period:

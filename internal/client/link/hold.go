@@ -52,6 +52,22 @@ func (c *conn) failWatches(err error) {
 	}
 }
 
+// wakeWatches has those on a silent main connection go on by datagram, and ask a node when to connect (SlotToConnect).
+// It reports whether nothing else needs a connection, so that a fleet whose connections have died does not dial all at once.
+func (p *Pool) wakeWatches() (onlyThose bool) {
+	if !p.usesDatagrams() || !p.mainIsSilent() {
+		return false
+	}
+	held := 0
+	for _, tag := range slices.Sorted(maps.Keys(p.main.pending)) {
+		if w := p.main.pending[tag]; w.request == nil {
+			w.wake.Notify()
+			held++
+		}
+	}
+	return held > 0 && held == len(p.main.pending) && len(p.waiting) == 0
+}
+
 func (p *Pool) hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
 	p.startSearch() // This finds a main connection for next time, if the calls so far have all taken shortcuts.
 	c := p.main

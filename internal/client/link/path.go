@@ -9,8 +9,8 @@ import (
 // path is the policy of a client's datagrams: whether calls go that way, when one is sent again, and when to try another node or TLS.
 // It does no I/O, takes no lock and reads no clock. datagrams.go and flow.go give it its events, and do what it decides.
 //
-// Every doubt is settled by a probe, which is a ping that fills a datagram in both directions. So a pong shows that its node
-// is alive, and that the largest datagrams pass. If a call has no reply, on a LAN:
+// Every doubt is settled by a probe: a ping that fills as many datagrams as the call has, and whose pong fills one. So a pong
+// shows that its node is alive, and that the largest datagrams pass. If a call has no reply, on a LAN:
 //
 //	200 ms  Its node is probed. After a pong the call waits on, and is sent again from time to time (RFC 8085).
 //	400 ms  Another node is probed. The calls go to the first that answers.

@@ -27,11 +27,20 @@ const (
 	// An idle client pings a node between half of this time and all of it after it last heard one, about as often as TCP's keep-alives.
 	// The pong brings what a connection would have been told meanwhile. The time doubles after each failure, up to outOfTouch.
 	checkInEvery = 30 * time.Second
-	// A link with a round trip this long may be metered, so its client waits eight times as long.
-	distantFrom = 50 * time.Millisecond
+	// A link with a round trip this long may be metered, so its client waits so many times as long.
+	distantFrom, distantCheckIns = 50 * time.Millisecond, 8
 	// The certificate is reviewed at most this often, unless a node asks for that.
 	reviewEvery = time.Minute
 )
+
+// ChecksInWithin bounds the time in which an idle client hears of a change, if its node answers.
+func ChecksInWithin(distant bool) time.Duration {
+	const call = 10 * time.Second // That is enough for a handshake too.
+	if distant {
+		return distantCheckIns*checkInEvery + 3*call
+	}
+	return checkInEvery + call
+}
 
 // ticketTag is that of each request for a ticket. No count of calls reaches it.
 const ticketTag = 1 << 62
@@ -60,6 +69,7 @@ type savedTicket struct {
 	RenewAt, Ends int64
 	Skew          time.Duration // The nodes' clock was this far ahead of this machine's.
 	Proven        bool          // A probe has been answered, and no call has had to fall back since.
+	LostParts     int           // Otherwise the probe must have so many datagrams.
 	Address       string
 	Direct        bool
 	RoundTrip     time.Duration
@@ -172,7 +182,7 @@ func (p *Pool) loadTicket() {
 				g.address = home
 			}
 		}
-		if s.Proven {
+		if g.lostParts = min(s.LostParts, datagram.MaxParts); s.Proven {
 			g.path.stage, p.timing.roundTrip = working, s.RoundTrip
 		}
 	}
@@ -194,6 +204,7 @@ func (p *Pool) saveTicket() {
 			s := t.saved
 			s.RenewAt, s.Skew, s.Proven = g.renewAt, g.date(p.rt.Elapsed()).Sub(p.rt.Now()), g.path.stage != unproven
 			s.Address, s.Direct, s.RoundTrip, s.Renews, s.NodesStamp = g.address, g.direct, p.timing.roundTrip, g.renews, g.nodesStamp
+			s.LostParts = g.lostParts
 			binding = p.binding(t.holder, t.disowned)
 			data, _ = json.Marshal(s) //nolint:gosec // The store encrypts it.
 		}
@@ -422,7 +433,7 @@ func (p *Pool) checkIn(now time.Duration) time.Duration {
 	}
 	every, heardAt := checkInEvery<<min(g.checkIns, 5), g.heardAt
 	if p.timing.roundTrip >= distantFrom {
-		every *= 8
+		every *= distantCheckIns
 	}
 	if every = min(every, outOfTouch); p.main != nil { // That brings the news, and has its own tests.
 		heardAt = now

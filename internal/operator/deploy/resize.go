@@ -166,6 +166,9 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 		return err
 	}
 	addition := &pb.MapChange{AddNode: info, KnowsSpareRoom: m.Settings.SpareRoom, Values: []*pb.Value{pb.MarkNew(node.Name)}}
+	if now, known := r.pool.Now(); known {
+		addition.Values = append(addition.Values, NoteNewcomer(m, now))
+	}
 	if c.clusterMap, err = r.Change(ctx, addition); err == nil {
 		err = c.install(dir, pki.Node, node)
 	}

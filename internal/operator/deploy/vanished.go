@@ -19,7 +19,7 @@ const (
 	timeToNotice = 40 * time.Second
 )
 
-// PrepareRemoval returns how long a node must stay for the sake of such clients. If it has vanished itself, that is noted in the map.
+// PrepareRemoval returns how long a node must stay for the sake of idle clients. If it has vanished itself, that is noted in the map.
 // It never stands in the way of a removal: if the cluster can't say or note these things, nothing waits.
 // It also returns the root keys that its folder may hold, of which some may not be in use yet.
 func (r *Resizer) PrepareRemoval(ctx context.Context, m *pb.ClusterMap, name string) (_ time.Duration, _ *pb.RemovedFolder, runs bool) {
@@ -44,7 +44,7 @@ func (r *Resizer) PrepareRemoval(ctx context.Context, m *pb.ClusterMap, name str
 	if node.Leaving {
 		return 0, folder, true
 	}
-	return mustStay(m, node.Id, now), folder, true
+	return MustStay(m, node.Id, now), folder, true
 }
 
 // anyNodesFolder stands for the folder of a node that can't say which root keys it has. It may have any that another has.
@@ -70,8 +70,12 @@ func vanished(now time.Time) *pb.Value {
 	return &pb.Value{Name: vanishedAt, Data: binary.AppendVarint(nil, now.UnixMilli())}
 }
 
-// mustStay is PrepareRemoval for a node that answers.
-func mustStay(m *pb.ClusterMap, id uint32, now time.Time) time.Duration {
+// MustStay is PrepareRemoval for a node that answers.
+func MustStay(m *pb.ClusterMap, id uint32, now time.Time) time.Duration {
+	return max(staysForVanished(m, id, now), staysForNewcomers(m, id, now))
+}
+
+func staysForVanished(m *pb.ClusterMap, id uint32, now time.Time) time.Duration {
 	at, _ := binary.Varint(m.Value(vanishedAt))
 	since := now.Sub(time.UnixMilli(at)).Abs() // A time far ahead is from a clock that was wrong.
 	if slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return n.Id < id && !n.Leaving }) {

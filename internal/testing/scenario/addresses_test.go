@@ -2,17 +2,16 @@ package scenario
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -55,13 +54,18 @@ func (c *cluster) addNode(name string) *server {
 func (c *cluster) replaceNode(old *server, name string) *server {
 	c.t.Helper()
 	s := c.addNode(name)
+	c.removeNode(old)
+	return s
+}
+
+func (c *cluster) removeNode(old *server) {
+	c.t.Helper()
 	must.Equal(c.t, c.eventually(func() bool {
 		m := c.change(&pb.MapChange{RemoveNode: old.Name})
 		return m.Removed(old.Name) && control.Balanced(m)
 	}), true)
 	c.RunFor(time.Second)
 	old.kill()
-	return s
 }
 
 // clientOf returns a client that has committed a version through one node.
@@ -128,17 +132,29 @@ func TestIdleClientHearsOfNewNodes(t *testing.T) {
 	c.ends(k.put("v2"), "v2")
 }
 
+// The nodes are added and removed as the commands do that.
 func TestAnIdleClientWithoutAConnectionHearsOfNewNodes(t *testing.T) {
-	c := newChangingCluster(t)
-	k := c.newTicketed()
-	c.replaceNode(c.a, "d")
-	c.replaceNode(c.b, "e")
-	c.replaceNode(c.c, "f")
-	var broken error
-	if v, _ := k.put("v3").wait(); v.Outcome != ledgerlock.Committed {
-		broken = fmt.Errorf("the write ended %v", v)
+	for _, delay := range []time.Duration{0, 100 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := newChangingCluster(t)
+			k := c.newUnticketed()
+			k.Delay = delay
+			k.commitNext()
+			c.RunFor(3 * time.Second)
+			must.Equal(t, k.connections(), 0)
+			now := func() time.Time { return machine.Epoch.Add(c.Now()) }
+			for i, old := range []*server{c.a, c.b, c.c} {
+				note := deploy.NoteNewcomer(c.change(nil), now())
+				c.addNode("def"[i : i+1])
+				m := c.change(&pb.MapChange{Values: []*pb.Value{note}})
+				wait := deploy.MustStay(m, m.NodeNamed(old.Name).Id, now())
+				must.Equal(t, wait > 0, old == c.c)
+				c.RunFor(wait)
+				c.removeNode(old)
+			}
+			k.commitNext()
+		})
 	}
-	known.Issue(t, "quick-replacement-strands-idle-clients", broken)
 }
 
 func TestIdleClientReplacesALostConnection(t *testing.T) {

@@ -561,3 +561,37 @@ func TestATicketIsRenewedInTheBackgroundAfterHalfOfItsLife(t *testing.T) {
 	must.Equal(t, k.dials > 0, true)
 	k.commitsByDatagram()
 }
+
+func TestWatchesWhoseConnectionsHaveDiedSilentlyReturnInTurn(t *testing.T) {
+	const fleet = 30
+	c := newCluster(t)
+	var watches []*watching
+	for range fleet {
+		watches = append(watches, c.newClient().watch(ledgerlock.Head{}, ledgerlock.WithHeartbeat(2*time.Second)))
+	}
+	c.RunFor(3 * time.Second)
+	each(c.nodes, func(s *server) { s.SpareHandshakes = 1 })
+	isWatcher := func(pipe *machine.Pipe) bool {
+		return slices.ContainsFunc(watches, func(w *watching) bool { return w.process == pipe.From })
+	}
+	for _, pipe := range c.Pipes() {
+		if isWatcher(pipe) {
+			pipe.Hold()
+			pipe.Back.Hold()
+		}
+	}
+	dialed := map[*machine.Process]bool{}
+	c.OnConnect = func(pipe *machine.Pipe) {
+		if isWatcher(pipe) {
+			dialed[pipe.From] = true
+		}
+	}
+	c.fill(1, 1)
+	c.RunFor(5 * time.Second)
+	must.Equal(t, len(dialed) < fleet/2, true)
+	for _, w := range watches {
+		must.Equal(t, w.story(), "v1")
+	}
+	c.RunFor(2 * fleet * time.Second)
+	must.Equal(t, len(dialed), fleet)
+}

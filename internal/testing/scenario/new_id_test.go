@@ -1,13 +1,13 @@
 package scenario
 
 import (
-	"errors"
-	"fmt"
+	"context"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // justAfterALoss returns a client without a connection, whose last answer came a moment before a loss was accepted.
@@ -27,13 +27,9 @@ func TestNewIDKnowsOfALossThatHasJustBeenAccepted(t *testing.T) {
 }
 
 func TestAWriteKnowsOfALossThatHasJustBeenAccepted(t *testing.T) {
-	_, k := justAfterALoss(t)
-	v, _ := k.put("v3").wait()
-	var broken error
-	if errors.Is(v.Cause, ledgerlock.ErrTooOld) {
-		broken = fmt.Errorf("the write ended %v", v)
-	} else {
-		must.Equal(t, v.Outcome, ledgerlock.Committed)
-	}
-	known.Issue(t, "write-just-after-a-loss-stays-unknown", broken)
+	c, k := justAfterALoss(t)
+	must.Do(c.newDesk().run(func(ctx context.Context, _ *machine.Process, admin *rescue.Admin) error {
+		return admin.AwaitClients(ctx)
+	}))
+	c.ends(k.put("v3"), "v3")
 }

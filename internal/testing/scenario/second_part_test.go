@@ -3,16 +3,14 @@ package scenario
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// A probe is one datagram, so it passes a policer that drops the rest of each burst.
+// A policer may drop the rest of each burst, and so pass a probe that is shorter than the call.
 func TestAClientLeavesAPathThatDropsTheSecondPartOfEachCall(t *testing.T) {
 	c := newCluster(t)
 	k := c.newTicketed()
@@ -22,20 +20,28 @@ func TestAClientLeavesAPathThatDropsTheSecondPartOfEachCall(t *testing.T) {
 			d.Drop, last = c.Now()-last < time.Millisecond, c.Now()
 		}
 	}
-	contents, late := make([]byte, 1<<10), 0
-	for range 10 {
+	putWithin := func(limit time.Duration) {
+		t.Helper()
+		contents, began := make([]byte, 1<<10), c.Now()
 		rand.Read(contents)
-		began := c.Now()
-		_, err := begin(k.client, func(ctx context.Context) (bool, error) { return true, committed(k.Put(ctx, object, contents)) }).wait()
-		must.Do(err)
-		if c.Now()-began > time.Second {
-			late++
+		must.Get(begin(k.client, func(ctx context.Context) (bool, error) { return true, committed(k.Put(ctx, object, contents)) }).wait())
+		if took := c.Now() - began; took > limit {
+			t.Fatalf("the commit took %v, which is over %v", took, limit)
 		}
 		c.RunFor(3 * time.Second)
 	}
-	var broken error
-	if late > 1 {
-		broken = fmt.Errorf("%d of 10 commits took over a second", late)
+	putWithin(time.Second)
+	for range 9 {
+		putWithin(150 * time.Millisecond)
 	}
-	known.Issue(t, "lost-parts-cause-no-fallback", broken)
+	for range 2 {
+		k.restart()
+		putWithin(150 * time.Millisecond)
+	}
+
+	c.OnDatagram = nil
+	c.RunFor(time.Minute)
+	k.dials, k.overTLS = 0, 0
+	putWithin(150 * time.Millisecond)
+	must.Equal(t, k.dials+k.overTLS, 0)
 }
