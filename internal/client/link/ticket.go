@@ -182,7 +182,8 @@ func (p *Pool) loadTicket() {
 				g.address = home
 			}
 		}
-		if g.lostParts = min(s.LostParts, datagram.MaxParts); s.Proven {
+		g.lostParts = min(s.LostParts, datagram.MaxParts)
+		if s.Proven {
 			g.path.stage, p.timing.roundTrip = working, s.RoundTrip
 		}
 	}
