@@ -8,6 +8,7 @@ plugins:
     opt: paths=source_relative
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: internal/shared/pb
-    opt: paths=source_relative,features=marshal+unmarshal_unsafe+size+clone+equal
+    # Only a pooled message's decoder reuses the elements of its lists, which RequestDecoder relies on.
+    opt: paths=source_relative,features=marshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/ledgerlock/ledgerlock/internal/shared/pb.Transaction
   - local: [go, run, -C, tools, ./protoc-gen-copy]
     out: internal/shared/pb

@@ -31,13 +31,16 @@ type taggedCall struct {
 // visits are those of one loop.
 type visits struct {
 	// Invariant: between datagrams, each of these has a call or is listed at the gates.
-	byTicket map[datagram.TicketID]*visit
+	byTicket map[uint64]*visit // The key is shortID.
 	// assembling counts the calls that lack parts.
 	assembling      int
 	passes          passes
 	spareVisits     []*visit
 	spareAssemblies []*datagram.Assembly
 }
+
+// shortID is 64 random bits of a ticket's ID. Go's maps have a faster path for such keys.
+func shortID(id datagram.TicketID) uint64 { return binary.LittleEndian.Uint64(id[len(id)-8:]) }
 
 const (
 	// maxSpare bounds the visits and the assemblies that a loop keeps for reuse.
@@ -60,7 +63,7 @@ func (p *passes) place(id datagram.TicketID) *ticketPass {
 	if *p == nil {
 		*p = make(passes, 1<<15)
 	}
-	return &(*p)[binary.LittleEndian.Uint16(id[len(id)-2:])%uint16(len(*p))]
+	return &(*p)[shortID(id)%uint64(len(*p))]
 }
 
 func (p *passes) of(id datagram.TicketID) access.Pass {
@@ -94,8 +97,8 @@ func keepSpare[T any](spare *[]*T, thing *T) {
 // visitOf returns a ticket's visit, which must then be settled. It returns nil for a ticket that no node has made.
 func (l *loop) visitOf(ticket *datagram.OpenedTicket) *visit {
 	p := &l.port
-	if v := p.byTicket[ticket.ID]; v != nil {
-		if v.keys != ticket.Keys { // The thief of a ticket key has given another ticket this ID.
+	if v := p.byTicket[shortID(ticket.ID)]; v != nil {
+		if v.id != ticket.ID || v.keys != ticket.Keys { // The thief of a ticket key has given another ticket this ID.
 			return nil
 		}
 		return v
@@ -109,9 +112,9 @@ func (l *loop) visitOf(ticket *datagram.OpenedTicket) *visit {
 	v.sender.Recall(p.passes.of(v.id))
 	v.caller = caller{loop: l, payer: payer{budget: &l.budget, account: l.budget.open(v.holder.Who), replyGuess: firstReplyGuess}}
 	if p.byTicket == nil {
-		p.byTicket = map[datagram.TicketID]*visit{}
+		p.byTicket = map[uint64]*visit{}
 	}
-	p.byTicket[v.id] = v
+	p.byTicket[shortID(v.id)] = v
 	return v
 }
 
@@ -120,7 +123,7 @@ func (l *loop) settleVisit(v *visit) {
 	v.left = len(v.calls) == 0 && !v.gate.listed
 	v.settle()
 	if v.left {
-		delete(l.port.byTicket, v.id)
+		delete(l.port.byTicket, shortID(v.id))
 		l.port.passes.keep(v.id, v.sender.Passed())
 		v.keys = datagram.Keys{}
 		keepSpare(&l.port.spareVisits, v)

@@ -39,6 +39,15 @@ type Clock struct {
 
 	mu    sync.Mutex // This orders the changes of heard.
 	heard atomic.Pointer[readings]
+	last  atomic.Pointer[judgement]
+}
+
+// judgement is what some readings have said of one millisecond of this machine's clocks. A busy node asks hundreds of times in it.
+type judgement struct {
+	heard     *readings
+	at        Moment
+	corrected time.Time // This is zero if the wall clock needs no correction.
+	basis     Basis
 }
 
 // readings are never changed, only replaced. Each list has the oldest first.
@@ -81,7 +90,20 @@ func Describe(skew time.Duration) string {
 }
 
 // Read is Now, with what that rests on.
-func (c *Clock) Read() (time.Time, Basis) { return c.corrected(c.Runtime.Now()) }
+func (c *Clock) Read() (time.Time, Basis) {
+	own, heard, v := c.Runtime.Now(), c.heard.Load(), c.last.Load()
+	if at := (Moment{own.UnixMilli(), c.Elapsed().Truncate(time.Millisecond)}); v == nil || v.heard != heard || v.at != at {
+		v = &judgement{heard: heard, at: at}
+		if v.corrected, v.basis = c.corrected(own); v.corrected.Equal(own) {
+			v.corrected = time.Time{}
+		}
+		c.last.Store(v)
+	}
+	if v.corrected.IsZero() {
+		return own, v.basis
+	}
+	return v.corrected, v.basis
+}
 
 func (c *Clock) decide(own time.Time) (time.Time, Basis) {
 	heard, elapsed := c.heard.Load(), c.Elapsed()

@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -608,7 +609,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	if m == nil {
 		return (*Transaction)(nil)
 	}
-	r := new(Transaction)
+	r := TransactionFromVTPool()
 	r.Attempt = m.Attempt
 	r.Expected = m.Expected.CloneVT()
 	r.Writer = m.Writer.CloneVT()
@@ -6200,6 +6201,43 @@ func (m *Growth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Transaction = sync.Pool{
+	New: func() interface{} {
+		return &Transaction{}
+	},
+}
+
+func (m *Transaction) ResetVT() {
+	if m != nil {
+		f0 := m.Id[:0]
+		f1 := m.Digest[:0]
+		f2 := m.Change[:0]
+		for _, mm := range m.Wraps {
+			mm.Reset()
+		}
+		f3 := m.Wraps[:0]
+		f4 := m.Ciphertext[:0]
+		f5 := m.Binding[:0]
+		f6 := m.PlainHash[:0]
+		m.Reset()
+		m.Id = f0
+		m.Digest = f1
+		m.Change = f2
+		m.Wraps = f3
+		m.Ciphertext = f4
+		m.Binding = f5
+		m.PlainHash = f6
+	}
+}
+func (m *Transaction) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Transaction.Put(m)
+	}
+}
+func TransactionFromVTPool() *Transaction {
+	return vtprotoPool_Transaction.Get().(*Transaction)
+}
 func (m *Hello) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -11367,7 +11405,14 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Wraps = append(m.Wraps, &Wrap{})
+			if len(m.Wraps) == cap(m.Wraps) {
+				m.Wraps = append(m.Wraps, &Wrap{})
+			} else {
+				m.Wraps = m.Wraps[:len(m.Wraps)+1]
+				if m.Wraps[len(m.Wraps)-1] == nil {
+					m.Wraps[len(m.Wraps)-1] = &Wrap{}
+				}
+			}
 			if err := m.Wraps[len(m.Wraps)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -44,3 +44,12 @@ func filled(r *Request) *Request {
 	}
 	return r
 }
+
+func TestDecodingACommitAllocatesNothing(t *testing.T) {
+	head := &Head{Version: 1, Hash: []byte{2}}
+	commit := must.Get((&Request{Object: "a", Seen: head, Call: &Request_Commit{Commit: &Transaction{
+		Id: []byte{3}, Expected: head, Writer: &Writer{Number: 4}, Wraps: []*Wrap{{Generation: 1}, {Generation: 2}},
+	}}}).MarshalVT())
+	var d RequestDecoder
+	must.Equal(t, testing.AllocsPerRun(100, func() { must.Get(d.Decode(commit)) }), 0)
+}
