@@ -2922,6 +2922,7 @@ type Sealed struct {
 	Transaction   *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"` // absent for a deletion, with a difference, and once a retention has dropped the contents
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`                 // the object's key for the receipt's generation
 	Difference    []byte                 `protobuf:"bytes,3,opt,name=difference,proto3" json:"difference,omitempty"`   // from the last contents before these in the reply, or else from the base that the request named
+	Redacted      []byte                 `protobuf:"bytes,4,opt,name=redacted,proto3" json:"redacted,omitempty"`       // all that an operator gets: what it may see of a report or a plan, in the clear and with no proof
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2973,6 +2974,13 @@ func (x *Sealed) GetKey() []byte {
 func (x *Sealed) GetDifference() []byte {
 	if x != nil {
 		return x.Difference
+	}
+	return nil
+}
+
+func (x *Sealed) GetRedacted() []byte {
+	if x != nil {
+		return x.Redacted
 	}
 	return nil
 }
@@ -3453,13 +3461,14 @@ const file_client_proto_rawDesc = "" +
 	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12)\n" +
 	"\x10takes_compressed\x18\b \x01(\bR\x0ftakesCompressed\x12\x1b\n" +
-	"\tdue_in_ms\x18\xdc\x01 \x01(\x03R\adueInMs\"u\n" +
+	"\tdue_in_ms\x18\xdc\x01 \x01(\x03R\adueInMs\"\x91\x01\n" +
 	"\x06Sealed\x129\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x17.ledgerlock.TransactionR\vtransaction\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1e\n" +
 	"\n" +
 	"difference\x18\x03 \x01(\fR\n" +
-	"difference\"\x9f\x01\n" +
+	"difference\x12\x1a\n" +
+	"\bredacted\x18\x04 \x01(\fR\bredacted\"\x9f\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +

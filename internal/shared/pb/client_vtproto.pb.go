@@ -1000,6 +1000,11 @@ func (m *Sealed) CloneVT() *Sealed {
 		copy(tmpBytes, rhs)
 		r.Difference = tmpBytes
 	}
+	if rhs := m.Redacted; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Redacted = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2859,6 +2864,9 @@ func (this *Sealed) EqualVT(that *Sealed) bool {
 		return false
 	}
 	if string(this.Difference) != string(that.Difference) {
+		return false
+	}
+	if string(this.Redacted) != string(that.Redacted) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6036,6 +6044,13 @@ func (m *Sealed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Redacted) > 0 {
+		i -= len(m.Redacted)
+		copy(dAtA[i:], m.Redacted)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Redacted)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Difference) > 0 {
 		i -= len(m.Difference)
 		copy(dAtA[i:], m.Difference)
@@ -7557,6 +7572,10 @@ func (m *Sealed) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Difference)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Redacted)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -14622,6 +14641,37 @@ func (m *Sealed) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Difference = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redacted", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Redacted = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
