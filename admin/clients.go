@@ -5,11 +5,12 @@ import (
 	"iter"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// Holder is a name that has been enrolled or revoked, or has connected.
+// Holder is a name that has been enrolled, labelled or revoked, or has connected.
 type Holder struct {
 	Name string `json:"name"`
 	// Role is client, admin, operator or archiver. It is empty, like the rights, if the name's enrolment is not on record.
@@ -33,6 +34,8 @@ type Holder struct {
 	// MaybeRevoked is set in its place if the first release may have enrolled the name again, which left no record. Revoke it again to be sure.
 	MaybeRevoked bool      `json:"maybe_revoked,omitempty"`
 	RevokedAt    time.Time `json:"revoked_at,omitzero"` // RevokedAt is when the name was last revoked, even if it has been readmitted.
+	// Labels may be all that is known of a name that has yet to join.
+	Labels map[string]string `json:"labels,omitempty"`
 }
 
 func holderOf(e register.Entry) Holder {
@@ -69,20 +72,53 @@ func (c *Client) describer(ctx context.Context) func(register.Entry) (Holder, er
 }
 
 // Holders yields the register's names that start with a prefix, in order, and ends after an error. It asks for a page at a time,
-// so it takes little memory, and may or may not show a change that is made meanwhile.
+// so it holds only the names and their labels in memory, and may or may not show a change that is made meanwhile.
 // A name that only the first release has enrolled is missing until it connects, or is enrolled again or revoked.
 func (c *Client) Holders(ctx context.Context, prefix string) iter.Seq2[Holder, error] {
 	return func(yield func(Holder, error) bool) {
-		describe := c.describer(ctx)
+		labels, err := c.Labels(ctx, prefix, nil)
+		if err != nil {
+			yield(Holder{}, err)
+			return
+		}
+		c.HoldersWith(ctx, prefix, labels)(yield)
+	}
+}
+
+// HoldersWith is Holders for a caller that has the result of [Client.Labels] for the prefix.
+func (c *Client) HoldersWith(ctx context.Context, prefix string, labels *label.Directory) iter.Seq2[Holder, error] {
+	return func(yield func(Holder, error) bool) {
+		describe, next := c.describer(ctx), 0
+		// yieldUpTo yields the names that have only labels, and returns the labels of a later one. The empty name comes last.
+		yieldUpTo := func(later string) (_ label.Set, more bool) {
+			for ; next < labels.Len(); next++ {
+				switch name, set := labels.At(next); {
+				case name == later:
+					next++
+					return set, true
+				case name > later && later != "":
+					return "", true
+				case !yield(Holder{Name: name, Labels: set.Map()}, nil):
+					return "", false
+				}
+			}
+			return "", true
+		}
 		for e, err := range c.pool.Entries(ctx, prefix, false) {
 			var h Holder
 			if err == nil {
 				h, err = describe(e)
 			}
-			if !yield(h, err) || err != nil {
+			if err != nil {
+				yield(Holder{}, err)
+				return
+			}
+			set, more := yieldUpTo(e.Name)
+			if h.Labels = set.Map(); !more || !yield(h, nil) {
 				return
 			}
 		}
+		yieldUpTo("")
 	}
 }
 
@@ -97,7 +133,7 @@ func (c *Client) Clients(ctx context.Context, prefix string) (all []Holder, _ er
 	return all, nil
 }
 
-// LookUp returns a Holder for each name. It has only the name if the register lacks that.
+// LookUp returns a Holder for each name, without its labels. It has only the name if the register lacks that.
 func (c *Client) LookUp(ctx context.Context, names ...string) ([]Holder, error) {
 	known, err := c.pool.LookUp(ctx, names)
 	if err != nil {

@@ -24,7 +24,7 @@ type LabelChange struct {
 type LabelOptions struct {
 	// New allows names that the register lacks, which then have their labels when they join or are enrolled.
 	New bool
-	// Progress, if set, is called after each few thousand names, first as they are checked and then as they are labelled.
+	// Progress, if set, is called before the first call to the cluster, and after each few thousand names have been checked or labelled.
 	Progress func(labelled int)
 }
 
@@ -40,6 +40,15 @@ type LabelError struct {
 
 func (e *LabelError) Error() string { return fmt.Sprintf("%.100q: %v", e.Name, e.Err) }
 func (e *LabelError) Unwrap() error { return e.Err }
+
+// Labels returns the names that start with a prefix, with their labels. It is empty until an upgrade from release 0.5 is finished.
+// It calls progress, unless that is nil, after each page.
+func (c *Client) Labels(ctx context.Context, prefix string, progress func()) (*label.Directory, error) {
+	if m, err := c.pool.ChangeMap(ctx, new(pb.MapChange)); err != nil || m.LevelInUse() < pb.Level4 {
+		return new(label.Directory), err
+	}
+	return c.pool.Labels(ctx, prefix, progress)
+}
 
 // labelling is a LabelChange that has been checked.
 type labelling struct {
@@ -68,6 +77,7 @@ func (c *Client) Label(ctx context.Context, changes []LabelChange, options Label
 		}
 		seen[change.Name] = true
 	}
+	options.Progress(0)
 	for first := 0; first < len(all); first += labelsAtOnce {
 		if err := c.checkLabelled(ctx, all[first:min(first+labelsAtOnce, len(all))], first, options.New); err != nil {
 			return 0, err
@@ -105,7 +115,7 @@ func (c *Client) checkLabelled(ctx context.Context, some []labelling, first int,
 	}
 	for i, l := range some {
 		switch own, known := before.Of(l.name); {
-		case !known && !allowNew && l.set != "":
+		case !known && !allowNew:
 			return &LabelError{first + i, l.name, ErrUnknownName}
 		case own.Len()+l.set.Len() > label.MaxLabels && own.With(l.set, l.remove...).Len() > max(own.Len(), label.MaxLabels):
 			return &LabelError{first + i, l.name, fmt.Errorf("%w: it would have more than %d labels", link.ErrInvalid, label.MaxLabels)}

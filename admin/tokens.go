@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -21,7 +22,14 @@ type TokenTerms struct {
 	Read, Write, Follow []string
 	// OpenPrefix allows a pair of prefixes such as fleet/a and fleet/{name}/, of which this token has one, and a client or a valid token the other.
 	OpenPrefix bool
-	// Uses is how many names may join. The default is 1.
+	// Names, if there are any, are the only ones that may join.
+	Names []string
+	// Replace needs one such name, which is a client's. The token's use then ends all of that name's earlier keys, and so does
+	// a restore that can't rule out such a use. Without prefixes, the name keeps its own. Revoking the name revokes the token.
+	Replace bool
+	// Labels are given to each name that joins, but for those whose keys it has already. They don't go with Replace.
+	Labels map[string]string
+	// Uses is how many names may join. The default is the number of Names, or else 1.
 	Uses uint64
 	// ExpiresIn is how long they may do so. The default is a day.
 	ExpiresIn time.Duration
@@ -29,6 +37,8 @@ type TokenTerms struct {
 	ValidFor time.Duration
 	// Addresses are where appliances reach the cluster. The default is those of the admin's profile.
 	Addresses []string
+	// Progress, if set, is called after each few thousand of Names.
+	Progress func()
 }
 
 // Token is what the cluster knows of a token. It holds no secret.
@@ -44,6 +54,11 @@ type Token struct {
 	Expires time.Time `json:"expires_at"`
 	// ValidForSeconds is how long each certificate lasts.
 	ValidForSeconds int64 `json:"valid_for_seconds"`
+	// Name is the only one that may join, and Replaces says that this ends its earlier keys. Listed counts the names of a longer list.
+	Name     string            `json:"name,omitempty"`
+	Replaces bool              `json:"replaces,omitempty"`
+	Listed   uint64            `json:"listed,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty"`
 	// Admin has made it. Revoking that admin revokes the token.
 	Admin string `json:"admin"`
 }
@@ -68,7 +83,17 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	made := renewal.NewToken(before.Ca, terms.Addresses)
 	token := &pb.Token{
 		Key: made.Public(), Ca: made.CA, Rights: register.Template(pki.Identity{Read: terms.Read, Write: terms.Write, Follow: terms.Follow}),
-		Uses: cmp.Or(terms.Uses, 1), TermMs: cmp.Or(terms.ValidFor, 90*day).Truncate(time.Second).Milliseconds(),
+		TermMs: cmp.Or(terms.ValidFor, 90*day).Truncate(time.Second).Milliseconds(),
+	}
+	names := slices.Compact(slices.Sorted(slices.Values(terms.Names)))
+	if err := limit(token, names, terms); err != nil {
+		return "", Token{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
+	}
+	keepsRights := terms.Replace && len(terms.Read)+len(terms.Write)+len(terms.Follow) == 0
+	if terms.Replace {
+		if err := c.aimAtOldKeys(ctx, token, keepsRights); err != nil {
+			return "", Token{}, err
+		}
 	}
 	if err := register.CheckToken(token); err != nil {
 		return "", Token{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
@@ -77,17 +102,84 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if err != nil {
 		return "", Token{}, err
 	}
+	if register.NeedsLevel4(token) && m.LevelInUse() < pb.Level4 { // A node of release 0.5 would store the token, and let any name join.
+		return "", Token{}, fmt.Errorf("%w: tokens with names or labels need feature level %d: %s", link.ErrInvalid, pb.Level4, pb.HowToUpgrade)
+	}
 	made.Disowned = m.ToDisown()
 	if err := c.date(ctx, m, token, cmp.Or(terms.ExpiresIn, day)); err != nil {
 		return "", Token{}, err
 	}
-	if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix}); err != nil {
+	if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix && !keepsRights}); err != nil {
 		return "", Token{}, err
 	}
-	if err := c.Record(ctx); err != nil { // The token may have started the issuer, whose key a restore must know.
+	if token.Listed > 0 {
+		err = c.sendNames(ctx, pki.KeyID(token.Key), names, terms.Progress)
+	}
+	if err == nil {
+		err = c.Record(ctx) // A restore must know the key of an issuer that the token has started, and any name that it may have replaced.
+	}
+	if err != nil {
 		return "", Token{}, fmt.Errorf("token %s is of no use, and its secret is dropped: %w", pki.KeyID(token.Key), err)
 	}
 	return made.Text(), c.tokenOf(&pb.TokenState{Token: token}, before.Ca), nil
+}
+
+// limit gives a token its names, its uses and its labels.
+func limit(token *pb.Token, names []string, terms TokenTerms) error {
+	for _, name := range names {
+		if err := register.CheckJoinedName(name); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(names) == 1:
+		token.Name = names[0]
+	case terms.Replace:
+		return errors.New("a token that replaces is for one name")
+	default:
+		token.Listed = uint64(len(names))
+	}
+	labels, err := label.SetOf(terms.Labels)
+	token.Uses, token.Labels = cmp.Or(terms.Uses, token.Listed, 1), string(labels)
+	return err
+}
+
+// aimAtOldKeys gives a token the number of the revocation that ends its name's keys, and perhaps that name's rights.
+func (c *Client) aimAtOldKeys(ctx context.Context, token *pb.Token, keepsRights bool) error {
+	known, err := c.pool.LookUp(ctx, []string{token.Name})
+	if err != nil {
+		return err
+	}
+	e := known.Lookup(token.Name)
+	token.Replaces = max(e.Revoking(c.pool.Clock().Unix()).Revoked, e.Enrolled+1)
+	switch err := known.CheckReplaceable(token.Name, token.Replaces); {
+	case token.Name == pki.FirstAdminName:
+		return fmt.Errorf("%w: %q is the first admin, and a token replaces only a client", link.ErrInvalid, token.Name)
+	case err != nil:
+		return fmt.Errorf("%w: %w", link.ErrInvalid, err)
+	case !keepsRights:
+	case e.Role == "":
+		return fmt.Errorf("%w: the register has no rights for %q, so give the token its prefixes", link.ErrInvalid, token.Name)
+	case e.Rollouts:
+		return fmt.Errorf("%w: %q may plan rollouts, which no token allows: give the token its prefixes, if it can do without that", link.ErrInvalid, token.Name)
+	default:
+		token.Rights = register.TemplateOf(e.Identity)
+	}
+	return nil
+}
+
+// sendNames stores the list of a token, whose secret nobody has yet.
+func (c *Client) sendNames(ctx context.Context, id string, names []string, progress func()) error {
+	for len(names) > 0 {
+		count := link.NamesThatFit(names)
+		if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_TokenNames{TokenNames: &pb.TokenNames{Token: id, Names: names[:count]}}}); err != nil {
+			return err
+		}
+		if names = names[count:]; progress != nil {
+			progress()
+		}
+	}
+	return nil
 }
 
 // date gives a token its expiry, by the cluster's time, and the last loss, which none of its names can have seen.
@@ -106,10 +198,11 @@ func (c *Client) date(ctx context.Context, m *pb.ClusterMap, token *pb.Token, ex
 
 func (c *Client) tokenOf(state *pb.TokenState, ca []byte) Token {
 	given := state.Token
-	rights := register.Joining(given, register.NamePlace)
+	rights := register.Joining(given, cmp.Or(given.Name, register.NamePlace))
 	t := Token{
 		ID: pki.KeyID(given.Key), State: "valid", Read: rights.Read, Write: rights.Write, Follow: rights.Follow, Uses: given.Uses, Used: state.Used,
 		Expires: time.UnixMilli(given.ExpiresMs).UTC(), ValidForSeconds: given.TermMs / 1000, Admin: cmp.Or(given.Admin, pki.FirstAdminName),
+		Name: given.Name, Replaces: given.Replaces != 0, Listed: given.Listed, Labels: label.Set(given.Labels).Map(),
 	}
 	switch {
 	case state.Revoked:

@@ -28,7 +28,7 @@ func JoinCommand() *cobra.Command {
 		Use:   "join NAME {--token TOKEN | --token-file FILE} --out PROFILE",
 		Short: "Get an appliance its profile, by a token",
 		Long: `Make a key on this machine, check the cluster against the token, and write the profile that it gives.
-NAME has ASCII letters, digits and . _ - : @, and must be new to the cluster.
+NAME has ASCII letters, digits and . _ - : @, and must be new to the cluster, unless the token replaces it.
 
 After any failure, run the same command again. That takes no second use of the token. Until the profile is written,
 the key waits in PROFILE.joining, and only that key can have the name.

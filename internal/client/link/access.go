@@ -27,7 +27,7 @@ func (p *Pool) AskAccess(ctx context.Context, call *pb.AccessCall) (*pb.AccessRe
 func (p *Pool) LookUp(ctx context.Context, names []string) (*register.Table, error) {
 	t := register.NewTable()
 	for len(names) > 0 {
-		count := namesThatFit(names)
+		count := NamesThatFit(names)
 		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_LookUp{LookUp: &pb.AccessCall_Names{Names: names[:count]}}})
 		if err != nil {
 			return nil, err

@@ -34,7 +34,7 @@ func (p *Pool) LabelsOf(ctx context.Context, names []string) (_ *label.Directory
 	all := new(label.Directory)
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	for first := true; len(names) > 0; first = false {
-		count := namesThatFit(names)
+		count := NamesThatFit(names)
 		page, err := p.addLabels(ctx, &pb.LabelsCall{Names: names[:count]}, all)
 		if err != nil {
 			return nil, 0, err
@@ -52,8 +52,8 @@ func (p *Pool) LabelsOf(ctx context.Context, names []string) (_ *label.Directory
 	return all, seen, nil
 }
 
-// namesThatFit returns how many of the first names go into one call.
-func namesThatFit(names []string) (count int) {
+// NamesThatFit returns how many of the first names go into one call.
+func NamesThatFit(names []string) (count int) {
 	for size := 0; count < len(names) && size < register.MaxChange; count++ {
 		size += len(names[count]) + 4
 	}

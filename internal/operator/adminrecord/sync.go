@@ -170,7 +170,7 @@ func (k *Keeper) head(ctx context.Context, r *Record, m *pb.ClusterMap) (*Entry,
 }
 
 // followCluster mends a record whose access log is not the start of the cluster's, as after a rollback that an admin has accepted.
-// The cluster gets back the enrolments and revocations that it has lost, and the record then takes the cluster's log.
+// The cluster gets back the enrolments, revocations and labels that it has lost, and the record then takes the cluster's log.
 func (k *Keeper) followCluster(ctx context.Context, r *Record, head *Entry) error {
 	s, err := r.Read(ctx)
 	if err != nil || s.Head.Number != head.Number {
@@ -192,7 +192,11 @@ func (k *Keeper) takeOver(ctx context.Context, other [][]byte) ([][]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := k.sendLacking(ctx, other[shared(other, log):]); err != nil {
+	common := shared(other, log)
+	if err := k.sendLacking(ctx, other[common:]); err != nil {
+		return nil, err
+	}
+	if err := k.sendLostLabels(ctx, other[common:], log, common); err != nil {
 		return nil, err
 	}
 	return k.readLog(ctx, log)
@@ -257,6 +261,22 @@ func (k *Keeper) sendLacking(ctx context.Context, changes [][]byte) error {
 		if _, err := k.Pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}}); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// sendLostLabels repeats the labels of some changes that the cluster's log has lost, of which only so many first changes are older.
+func (k *Keeper) sendLostLabels(ctx context.Context, lost, log [][]byte, older int) error {
+	seen := uint64(len(log))
+	for _, labels := range register.LostLabels(lost, log[older:]) {
+		reply, err := k.Pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Relabel{Relabel: &pb.Relabel{Labels: labels, Seen: seen}}})
+		if err != nil {
+			return err
+		} else if reply.Overtaken {
+			return ErrChanged
+		}
+		seen = reply.State.GetNumber()
+		k.progress()
 	}
 	return nil
 }

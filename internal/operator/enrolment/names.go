@@ -32,56 +32,95 @@ const maxListedName = 240
 
 // ParseNames reads a list of clients' names: one a line, or the column with that heading in a table.
 // It skips blank lines, lines that start with # and repeated names, and counts the last.
-func ParseNames(data []byte, column string) (names []string, repeated int, err error) {
-	text := norm.NFC.Bytes(profile.Text(data))
-	rows, at, skipped := table(text, ','), 0, 0
-	if column != "" {
-		if rows, at, skipped = findColumn(text, column); rows == nil {
-			return nil, 0, fmt.Errorf("no line has the heading %q", column)
-		}
+func ParseNames(data []byte, column string) (names []string, repeated int, _ error) {
+	l, err := openList(data, column)
+	if err == nil {
+		err = l.each(func(r listRow) error {
+			if r.isRepeat {
+				repeated++
+			} else {
+				names = append(names, r.name)
+			}
+			return nil
+		})
 	}
-	seen := map[string]string{}
+	if err != nil {
+		return nil, 0, err
+	}
+	return names, repeated, nil
+}
+
+// list is a list of names that is being read.
+type list struct {
+	column string
+	// headings are those of a table, and at is the place of the names among them.
+	headings []string
+	at       int
+	// rows has what follows so many skipped lines.
+	rows    *csv.Reader
+	skipped int
+}
+
+// listRow is a line that has a name. Its cells have been trimmed.
+type listRow struct {
+	name     string
+	cells    []string
+	line     int
+	isRepeat bool
+}
+
+func openList(data []byte, column string) (*list, error) {
+	text := norm.NFC.Bytes(profile.Text(data))
+	if column == "" {
+		return &list{rows: table(text, ',')}, nil
+	}
+	return findColumn(text, column)
+}
+
+// each visits the rows in order, and adds the line to any error.
+func (l *list) each(visit func(listRow) error) error {
+	column, seen := l.column, map[string]string{}
 	for {
-		cells, err := rows.Read()
+		row, err := l.rows.Read()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, 0, fmt.Errorf("line %d: %w", skipped+syntax.StartLine, syntax.Err)
+			return fmt.Errorf("line %d: %w", l.skipped+syntax.StartLine, syntax.Err)
 		}
+		line, _ := l.rows.FieldPos(0)
 		var name string
-		if at < len(cells) {
-			name = trim(cells[at])
+		if row = trimAll(row); l.at < len(row) {
+			name = row[l.at]
 		}
-		filled := len(slices.DeleteFunc(cells, func(cell string) bool { return trim(cell) == "" }))
+		cells := slices.DeleteFunc(slices.Clone(row), func(cell string) bool { return cell == "" })
+		filled := len(cells)
 		earlier, found := seen[strings.ToLower(name)]
 		switch {
-		case filled == 0, strings.HasPrefix(trim(cells[0]), "#"), column != "" && strings.EqualFold(name, column):
+		case filled == 0, strings.HasPrefix(cells[0], "#"), column != "" && strings.EqualFold(name, column):
 		case column == "" && (filled > 1 || strings.ContainsAny(name, ";\t")):
 			err = errors.New("it has several columns: give the heading of the names with --column")
 		case name == "":
 			err = errors.New("it has no name")
-		case column == "" && len(names) == 0 && len(name) > 1 && heading.MatchString(name):
+		case column == "" && len(seen) == 0 && len(name) > 1 && heading.MatchString(name):
 			err = fmt.Errorf("%q looks like a heading: remove it, or give it with --column", name)
-		case totals.MatchString(name), strings.Trim(name, "0123456789") == "" && totals.MatchString(trim(cells[0])):
+		case totals.MatchString(name), strings.Trim(name, "0123456789") == "" && totals.MatchString(cells[0]):
 			err = errors.New("it looks like a row of totals: remove it, or start it with #")
 		case len(name) > maxListedName || !listedName.MatchString(name):
 			err = fmt.Errorf("%.60q is not a name: use up to %d bytes of letters, digits and . _ - : @", name, maxListedName)
 		case found && earlier != name:
 			err = fmt.Errorf("%q differs from %q only in case", name, earlier)
-		case found:
-			repeated++
 		default:
-			seen[strings.ToLower(name)], names = name, append(names, name)
+			seen[strings.ToLower(name)] = name
+			err = visit(listRow{name, row, l.skipped + line, found})
 		}
 		if err != nil {
-			line, _ := rows.FieldPos(0)
-			return nil, 0, fmt.Errorf("line %d: %w", skipped+line, err)
+			return fmt.Errorf("line %d: %w", l.skipped+line, err)
 		}
 	}
-	if len(names) == 0 {
-		return nil, 0, errors.New("it holds no name")
+	if len(seen) == 0 {
+		return errors.New("it holds no name")
 	}
-	return names, repeated, nil
+	return nil
 }
 
 // ParseName reads one client's name. An accent has one spelling in it, so that revoke finds what enroll wrote.
@@ -94,22 +133,31 @@ func trim(cell string) string {
 	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
 }
 
+// trimAll works in place.
+func trimAll(cells []string) []string {
+	for i, cell := range cells {
+		cells[i] = trim(cell)
+	}
+	return cells
+}
+
 func table(text []byte, separator rune) *csv.Reader {
 	rows := csv.NewReader(bytes.NewReader(text))
 	rows.Comma, rows.Comment, rows.FieldsPerRecord, rows.TrimLeadingSpace = separator, '#', -1, separator != '\t'
 	return rows
 }
 
-// findColumn returns the rows below the first line that has the heading, its place, and the number of lines above them.
-func findColumn(text []byte, column string) (rows *csv.Reader, at, skipped int) {
+// findColumn returns the table that starts at the first line with a heading.
+func findColumn(text []byte, column string) (*list, error) {
+	skipped := 0
 	for line := range bytes.Lines(text) {
 		text, skipped = text[len(line):], skipped+1
 		for _, separator := range ",;\t|" {
 			cells, _ := table(line, separator).Read() // A title need not be a well-formed row.
-			if at = slices.IndexFunc(cells, func(cell string) bool { return strings.EqualFold(trim(cell), column) }); at >= 0 {
-				return table(text, separator), at, skipped
+			if at := slices.IndexFunc(trimAll(cells), func(cell string) bool { return strings.EqualFold(cell, column) }); at >= 0 {
+				return &list{column, cells, at, table(text, separator), skipped}, nil
 			}
 		}
 	}
-	return nil, 0, 0
+	return nil, fmt.Errorf("no line has the heading %q", column)
 }

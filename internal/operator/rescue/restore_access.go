@@ -157,6 +157,14 @@ func (a *Access) KeepRetirement(issuer *pki.Issuer, records []*pb.Record) {
 	}
 }
 
+// Replacements returns the changes that end the old keys of the names which a lost join may have replaced.
+func (a *Access) Replacements() []*pb.AccessChange {
+	if a.Proven {
+		return nil
+	}
+	return a.Table.EndReplaced()
+}
+
 // NeedsConfirmation reports whether the restored cluster will wait for its admin. One that was itself still waiting does.
 func (a *Access) NeedsConfirmation() bool { return !a.Proven || a.State.GetUnconfirmed() }
 
@@ -175,7 +183,7 @@ func (a *Access) Restore(m *pb.ClusterMap, rootKey, author string, now time.Time
 	if a.Origin != nil {
 		last.Acts = []*pb.Act{a.Origin}
 	}
-	changes := append(slices.Clone(a.others), last)
+	changes := slices.Concat(a.others, a.Replacements(), []*pb.AccessChange{last})
 	if rehearsal {
 		changes = append(changes, &pb.AccessChange{Event: pb.AccessChange_CONFIRMATION})
 	}

@@ -34,7 +34,7 @@ func (a *API) serveAccess(c *call.Call, call *pb.AccessCall) {
 		return
 	case *pb.AccessCall_Confirm:
 		change.Confirm = &call.Confirm
-	case *pb.AccessCall_CreateToken, *pb.AccessCall_RevokeToken, *pb.AccessCall_ReplaceIssuer, *pb.AccessCall_RetireIssuersBefore, *pb.AccessCall_Grace, *pb.AccessCall_Renewers:
+	case *pb.AccessCall_CreateToken, *pb.AccessCall_TokenNames, *pb.AccessCall_RevokeToken, *pb.AccessCall_ReplaceIssuer, *pb.AccessCall_RetireIssuersBefore, *pb.AccessCall_Grace, *pb.AccessCall_Renewers:
 		a.changeAccess(c, change, func() { a.changeIssuer(c, c.Request.GetAccess()) })
 		return
 	}

@@ -3,6 +3,7 @@ package adminapi
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,7 +19,10 @@ const maxGrace = 100 * 365 * 24 * time.Hour
 // changeIssuer carries out a call on the tokens or the online issuer, once the node's register is current. A repeat records nothing.
 func (a *API) changeIssuer(c *call.Call, call *pb.AccessCall) {
 	t, answer := a.Access.View().Table, func() { c.Answer(&pb.Reply{Access: a.read(call)}) }
-	record, err := issuerRecord(t, call, c.Caller.Sender().Who)
+	if (register.NeedsLevel4(call.GetCreateToken()) || call.GetTokenNames() != nil) && !a.hasLevel4(c, "tokens with names or labels") {
+		return
+	}
+	record, err := issuerRecord(t, a.Map(), call, c.Caller.Sender().Who)
 	if err != nil {
 		c.Fail(pb.Reply_INVALID, "%v", err)
 		return
@@ -53,7 +57,7 @@ func (a *API) changeIssuer(c *call.Call, call *pb.AccessCall) {
 }
 
 // issuerRecord returns what an admin's call adds to the access log, beside any new key. It may be empty.
-func issuerRecord(t *register.Table, call *pb.AccessCall, admin pki.Identity) (*pb.AccessChange, error) {
+func issuerRecord(t *register.Table, m *pb.ClusterMap, call *pb.AccessCall, admin pki.Identity) (*pb.AccessChange, error) {
 	record := new(pb.AccessChange)
 	switch call := call.Call.(type) {
 	case *pb.AccessCall_CreateToken:
@@ -66,7 +70,13 @@ func issuerRecord(t *register.Table, call *pb.AccessCall, admin pki.Identity) (*
 		}
 		if t.Token(pki.KeyID(token.Key)) == nil {
 			record.Token = token
+			return record, checkTokenName(t, m, token)
 		}
+	case *pb.AccessCall_TokenNames:
+		if t.Token(call.TokenNames.GetToken()).GetToken().GetListed() == 0 {
+			return nil, errors.New("there is no such token, or it has no list")
+		}
+		record.TokenNames = call.TokenNames
 	case *pb.AccessCall_RevokeToken:
 		if token := t.Token(call.RevokeToken); token != nil && !token.Revoked {
 			record.RevokedTokens = []string{call.RevokeToken}
@@ -90,6 +100,19 @@ func issuerRecord(t *register.Table, call *pb.AccessCall, admin pki.Identity) (*
 		}
 	}
 	return record, nil
+}
+
+// checkTokenName refuses a new token for one name that could not use it. The issuer checks that again at the join.
+func checkTokenName(t *register.Table, m *pb.ClusterMap, token *pb.Token) error {
+	switch {
+	case token.Name == "":
+		return nil
+	case register.IsReserved(m, token.Name):
+		return fmt.Errorf("the name %q is the first admin's, or a machine's", token.Name)
+	case token.Replaces != 0:
+		return t.CheckReplaceable(token.Name, token.Replaces)
+	}
+	return t.CheckVacant(token.Name, token.Rights)
 }
 
 // listTokens returns as many of the tokens after an ID as fit in a reply.

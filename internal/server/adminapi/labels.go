@@ -70,5 +70,5 @@ func (a *API) relabel(c *call.Call, call *pb.Relabel) {
 		}
 	}
 	record, _ := (&pb.AccessChange{Labels: call.GetLabels()}).MarshalVT() // The message has no field that can fail to encode.
-	a.changeAccess(c, &pb.ControlCall{Record: record, JudgedAt: new(call.GetSeen())}, func() { c.Answer(&pb.Reply{Access: new(pb.AccessReply)}) })
+	a.changeAccess(c, &pb.ControlCall{Record: record, JudgedAt: new(call.GetSeen())}, func() { c.Answer(&pb.Reply{Access: a.read(new(pb.AccessCall))}) })
 }

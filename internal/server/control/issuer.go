@@ -42,6 +42,9 @@ func Screen(state *pb.ControlState, call *pb.ControlCall, rows func(number uint6
 		if c.Joins && (unseen.Used(c.Token) >= asked.UsesLeft[i] || unseen.CheckVacant(c.Terms.Names[0], c.Terms) != nil) {
 			continue
 		}
+		if register.Replaced(c) != nil && unseen.LatestMillis() > c.ReplacesUntilMs {
+			continue
+		}
 		unseen.Apply(&pb.AccessChange{Certified: []*pb.Certified{c}})
 		kept.Certified = append(kept.Certified, c)
 	}
@@ -101,7 +104,7 @@ func takeFirstIssuer(state *pb.ControlState) {
 	}
 }
 
-// changeIssuer adds to a change the keys that a call records, and gives the state the call's new key for the issuer.
+// changeIssuer adds to a change the keys that a call records, with the end of those that they replace, and gives the state the call's new key for the issuer.
 // A key that is under an earlier root key is dropped, since that may have leaked. The admin's call then has another made.
 // If that is interrupted, the next node that needs one makes it.
 func changeIssuer(state *pb.ControlState, call *pb.IssuerChange, change *pb.AccessChange) {
@@ -113,4 +116,9 @@ func changeIssuer(state *pb.ControlState, call *pb.IssuerChange, change *pb.Acce
 		state.Issuer, change.Issuer = key.CloneVT(), key.Public
 	}
 	change.Certified = call.GetCertified()
+	for _, c := range change.Certified {
+		if revocation := register.Replaced(c); revocation != nil {
+			change.Revocations = append(change.Revocations, revocation)
+		}
+	}
 }

@@ -63,6 +63,8 @@ type facts struct {
 	machines *pb.ClusterMap
 	own      *pki.Credentials
 	now      time.Time
+	// fenced means that every shard turns back the calls that were not checked against the table's revocations.
+	fenced bool
 	// key signs. It is nil if the cluster has no online issuer.
 	key ed25519.PrivateKey
 	// mark ties that key to one of the roots.
@@ -149,6 +151,7 @@ func (s *Service) learnFacts(change *pb.IssuerChange) (f *facts, number uint64, 
 	}
 	v := s.Access.View()
 	f = &facts{Table: v.Table, machines: state.Map, own: s.Credentials.Current(), roots: s.RootKeys.Current()}
+	f.fenced = state.InstalledRevision >= state.Keyring.Revision && v.State.GetLastRevocation() == state.Map.Access.GetLastRevocation()
 	switch {
 	case v.State.GetUnconfirmed():
 		err = errors.New(access.Unconfirmed)

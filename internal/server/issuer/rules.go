@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -21,6 +20,8 @@ type decision struct {
 	// record is nil if the register has the key. UsesLeft goes with the record of a join.
 	record   *pb.Certified
 	usesLeft uint64
+	// replaces means that the certificate takes the place of its name's earlier ones.
+	replaces bool
 }
 
 // join decides an application that has the signature of a token.
@@ -31,12 +32,16 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 	switch {
 	case !slices.Equal(token.GetKey(), tokenKey):
 		return decision{}, fmt.Errorf("the cluster has no token %s", id)
+	case !f.Admits(token, name):
+		return decision{}, fmt.Errorf("token %s is not for the name %q", id, name)
+	case state.Revoked && token.Replaces != 0:
+		return decision{}, fmt.Errorf("token %s has been revoked, or %q has been revoked or replaced since: it needs a new token with --replace", id, name)
 	case state.Revoked:
 		return decision{}, fmt.Errorf("token %s has been revoked", id)
 	case !slices.Equal(token.Ca, f.own.CA.Key()), f.EndedByRotation(id):
 		return decision{}, fmt.Errorf("token %s has ended with the CA under which it was made", id)
 	}
-	d := decision{id: register.Joining(token, name), ca: token.Ca, term: time.Duration(token.TermMs) * time.Millisecond}
+	d := decision{id: register.Joining(token, name), ca: token.Ca, term: time.Duration(token.TermMs) * time.Millisecond, replaces: token.Replaces != 0}
 	d.id.Expires = f.expiry(d.term)
 	key := pki.ClientKeyFor(public, d.id)
 	if _, repeat := f.Grant(d.ca, key); repeat && !f.Ends(&d.id) {
@@ -46,9 +51,9 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 		return d, nil
 	}
 	switch end := time.UnixMilli(token.ExpiresMs); {
-	case f.now.After(end):
+	case f.now.After(end), f.Lapsed(id):
 		return decision{}, fmt.Errorf("token %s expired at %s", id, date(end))
-	case f.isReserved(name):
+	case register.IsReserved(f.machines, name):
 		return decision{}, fmt.Errorf("the name %q is the first admin's, or a machine's", name)
 	}
 	// A join whose reply was lost before the CA was replaced is finished with a new token. Its name belongs to the listed key.
@@ -58,7 +63,7 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 			return d, nil
 		}
 	}
-	if err := f.CheckVacant(name, token.Rights); err != nil {
+	if err := f.checkName(name, public, token); err != nil {
 		return decision{}, err
 	}
 	if state.Used >= token.Uses {
@@ -66,17 +71,27 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 	}
 	d.record, d.usesLeft = register.Certifying(d.id, key, d.ca, register.Grant{Term: d.term, Token: id}, id), token.Uses-state.Used
 	d.record.Consents = [][]byte{pki.Consent(signature, public)}
+	if d.replaces {
+		d.record.ReplacesUntilMs = token.ExpiresMs
+	}
 	// The control group checks the prefixes again, and must know which of them hold the name.
 	terms := d.record.Terms
 	d.record.Joins, terms.Read, terms.Write, terms.Follow = true, token.Rights.Read, token.Rights.Write, token.Rights.Follow
 	return d, nil
 }
 
-func (f *facts) isReserved(name string) bool {
-	m := f.machines
-	return strings.EqualFold(name, pki.FirstAdminName) ||
-		slices.ContainsFunc(slices.Concat(m.Nodes, m.FormerNodes), func(n *pb.NodeInfo) bool { return strings.EqualFold(n.Name, name) }) ||
-		slices.ContainsFunc(m.Anchors, func(a *pb.AnchorInfo) bool { return strings.EqualFold(a.Name, name) })
+// checkName says why a token can't give a name to a new key, or returns nil.
+func (f *facts) checkName(name string, public crypto.PublicKey, token *pb.Token) error {
+	if token.Replaces == 0 {
+		return f.CheckVacant(name, token.Rights)
+	}
+	// Whoever has a copy of the old key could otherwise renew, since the online issuer goes by the key's record.
+	if old := f.Token(f.Lookup(name).Token); old != nil {
+		if _, found := f.Grant(old.Token.Ca, pki.ClientKeyFor(public, register.Joining(old.Token, name))); found {
+			return fmt.Errorf("this is the key of %q that the token is to end: delete the old profile, and any key file, so that join makes a new key", name)
+		}
+	}
+	return f.CheckReplaceable(name, token.Replaces)
 }
 
 // held is a certificate whose key an applicant holds, and which is from one of the cluster's CAs, or names one.

@@ -70,6 +70,8 @@ func (s *Service) apply(own *pki.Credentials, public crypto.PublicKey, a *pb.App
 		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "this node's certificates have just been replaced"}
 	case refusal != nil:
 		return &pb.Reply{Status: pb.Reply_DENIED, Detail: refusal.Error()}
+	case d.replaces && !by.fenced:
+		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "the name's old key has been ended, and some shard has yet to enforce that"}
 	case by.key == nil:
 		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "the online issuer has no key"}
 	}

@@ -126,10 +126,7 @@ var descriptions = map[string]func(*Reader, *pb.AccessChange){
 			r.add("retired_issuer", pki.KeyID(key))
 		}
 	},
-	"token": func(r *Reader, c *pb.AccessChange) {
-		t := c.Token
-		r.add("made_token", pki.KeyID(t.Key), "rights", register.IdentityIn(t.Rights, "{name}").Rights(), "uses", fmt.Sprint(t.Uses), "expires", date(time.UnixMilli(t.ExpiresMs)))
-	},
+	"token": (*Reader).describeToken,
 	"retentions": func(r *Reader, c *pb.AccessChange) {
 		if !restores(c) {
 			r.add("set_retention", "", retentions(c)...)
@@ -202,6 +199,23 @@ func (r *Reader) describeCertified(c *pb.AccessChange) {
 			}
 		}
 	}
+}
+
+func (r *Reader) describeToken(c *pb.AccessChange) {
+	t := c.Token
+	details := []string{"rights", register.IdentityIn(t.Rights, "{name}").Rights(), "uses", fmt.Sprint(t.Uses), "expires", date(time.UnixMilli(t.ExpiresMs))}
+	switch {
+	case t.Replaces != 0:
+		details = append(details, "replaces", t.Name)
+	case t.Name != "":
+		details = append(details, "name", t.Name)
+	case t.Listed != 0:
+		details = append(details, "listed_names", fmt.Sprint(t.Listed))
+	}
+	if t.Labels != "" {
+		details = append(details, "labels", t.Labels)
+	}
+	r.add("made_token", pki.KeyID(t.Key), details...)
 }
 
 func (r *Reader) describeLabels(c *pb.AccessChange) {

@@ -40,11 +40,14 @@ func (d *Directory) Of(name string) (set Set, known bool) {
 	return d.sets[i].Value(), true
 }
 
+// At returns the name in a place, from 0, and its labels.
+func (d *Directory) At(i int) (string, Set) { return d.name(i), d.sets[i].Value() }
+
 // All yields the names with their labels, in order.
 func (d *Directory) All() iter.Seq2[string, Set] {
 	return func(yield func(string, Set) bool) {
-		for i, set := range d.sets {
-			if !yield(d.name(i), set.Value()) {
+		for i := range d.Len() {
+			if !yield(d.At(i)) {
 				return
 			}
 		}

@@ -72,6 +72,11 @@ func (s Selector) IsZero() bool { return s.parsed == nil }
 // Matches reports whether a set meets every term. A set that lacks a key meets key!=value and key notin (a,b).
 func (s Selector) Matches(set Set) bool { return s.parsed == nil || s.parsed.Matches(set) }
 
+// MatchesMap is Matches for the values by their keys.
+func (s Selector) MatchesMap(set map[string]string) bool {
+	return s.parsed == nil || s.parsed.Matches(labels.Set(set))
+}
+
 // String writes the selector in the one form that all its spellings share, but for the order of terms with the same key.
 func (s Selector) String() string {
 	if s.parsed == nil {

@@ -49,10 +49,11 @@ func SetOf(labels map[string]string) (Set, error) {
 			return "", fmt.Errorf("the label %s: %w", key, err)
 		}
 	}
-	return join(labels), nil
+	return Join(labels), nil
 }
 
-func join(labels map[string]string) Set {
+// Join is SetOf for labels that have been checked.
+func Join(labels map[string]string) Set {
 	pairs := slices.Sorted(maps.Keys(labels))
 	for i, key := range pairs {
 		pairs[i] = key + "=" + labels[key]
@@ -122,5 +123,5 @@ func (s Set) With(other Set, without ...string) Set {
 		delete(labels, key)
 	}
 	maps.Insert(labels, other.All())
-	return join(labels)
+	return Join(labels)
 }

@@ -7,7 +7,7 @@
 // (log.go), which is kept in a file (file.go) and folded into a Table (table.go). Below that level,
 // the register is a part of the cluster's map (inmap.go, page.go).
 //
-// The log also has the tokens (token.go, vacancy.go), and the online issuer with the keys that it certifies (issuer.go).
+// The log also has the tokens (token.go, vacancy.go, replace.go), and the online issuer with the keys that it certifies (issuer.go).
 // It has the labels too (labels.go), which are no part of an Entry, since their changes count in the log's order.
 package register
 

@@ -225,7 +225,7 @@ func CheckRenewers(patterns []string) error {
 }
 
 // WithoutJoins returns the entries that may go to another cluster with the same past. Keys don't go with them,
-// so a name that has joined keeps only its revocation, and can otherwise join again.
+// so a name that has joined keeps only its revocation, and can otherwise join again. Nor do tokens, so one that may have replaced a name revokes it.
 func (t *Table) WithoutJoins() *Table {
 	kept := NewTable()
 	for e := range t.Entries("", "") {
@@ -236,6 +236,9 @@ func (t *Table) WithoutJoins() *Table {
 		if e.Issued() || e.Revoked != 0 {
 			kept.Add(e)
 		}
+	}
+	for e := range t.MayBeReplaced() {
+		kept.Add(e)
 	}
 	return kept
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"unique"
@@ -89,6 +90,54 @@ func (t *Table) relabel(names []string, change func(label.Set) label.Set) {
 			t.labels.Delete(name)
 		} else {
 			t.labels.ReplaceOrInsert(name, set)
+		}
+	}
+}
+
+// LostLabels returns what some encoded changes, which a log has lost, add up to for the labels. It leaves out each key of a name
+// that the log's own changes since then have set or removed. Each batch fits in a change, and no name is in two.
+func LostLabels(lost, since [][]byte) (batches [][]*pb.Labelling) {
+	values := map[string]map[string]string{} // A key that was removed has an empty value.
+	eachLabel(lost, func(name, key, value string) {
+		if values[name] == nil {
+			values[name] = map[string]string{}
+		}
+		values[name][key] = value
+	})
+	eachLabel(since, func(name, key, _ string) { delete(values[name], key) })
+	size := MaxChange
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		l, set := &pb.Labelling{Names: []string{name}}, values[name]
+		for _, key := range slices.Sorted(maps.Keys(set)) {
+			if set[key] == "" {
+				l.Remove = append(l.Remove, key)
+				delete(set, key)
+			}
+		}
+		if l.Set = string(label.Join(set)); len(set)+len(l.Remove) == 0 {
+			continue
+		}
+		if size += l.SizeVT(); size > MaxChange {
+			batches, size = append(batches, nil), l.SizeVT()
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], l)
+	}
+	return batches
+}
+
+func eachLabel(changes [][]byte, visit func(name, key, value string)) {
+	for _, encoded := range changes {
+		change := new(pb.AccessChange)
+		_ = change.UnmarshalVT(encoded) // The log's reader has decoded it before.
+		for _, l := range change.Labels {
+			for _, name := range l.Names {
+				for _, key := range l.Remove {
+					visit(name, key, "")
+				}
+				for key, value := range label.Set(l.Set).All() {
+					visit(name, key, value)
+				}
+			}
 		}
 	}
 }

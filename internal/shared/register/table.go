@@ -27,6 +27,11 @@ type Table struct {
 	// stems has the text before the holder's name in each prefix of rights and of the tokens, or all of a prefix that has none.
 	stems  *btreemap.BTreeMap[string, struct{}]
 	tokens *btreemap.BTreeMap[string, tokenRow] // These are keyed by ID.
+	// listed has the ID of each token that is limited to a list, followed by each of its names.
+	listed *btreemap.BTreeMap[string, struct{}]
+	// open has the expiry of each token that may still replace a name. None is before nextLapse.
+	open                    *btreemap.BTreeMap[openReplacement, int64]
+	nextLapse, latestMillis int64
 	// unproven is set once the log has a restore that may have lost changes.
 	unproven bool
 	// replacing is the last replacement of the CA, until the former one is retired.
@@ -59,7 +64,8 @@ func NewTable() *Table {
 		stems: btreemap.New[string, struct{}](degree, strings.Compare), tokens: btreemap.New[string, tokenRow](degree, strings.Compare),
 		keys: btreemap.New[keyUnderCA, keyRow](degree, compareKeys), knownGrants: map[Grant]int32{},
 		renewedWith: btreemap.New[nameWithRights, struct{}](degree, compareRights),
-		labels:      btreemap.New[string, unique.Handle[label.Set]](degree, strings.Compare),
+		listed:      btreemap.New[string, struct{}](degree, strings.Compare), open: btreemap.New[openReplacement, int64](degree, compareReplacements),
+		labels: btreemap.New[string, unique.Handle[label.Set]](degree, strings.Compare),
 	}
 }
 
@@ -68,6 +74,7 @@ func (t *Table) Snapshot() *Table {
 	return &Table{
 		rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), unproven: t.unproven, replacing: t.replacing,
 		issuance: t.issuance, keys: t.keys.Clone(), renewedWith: t.renewedWith.Clone(), labels: t.labels.Clone(),
+		listed: t.listed.Clone(), open: t.open.Clone(), latestMillis: t.latestMillis,
 	}
 }
 
@@ -202,11 +209,15 @@ func (t *Table) Apply(change *pb.AccessChange) {
 	t.applyTokens(change)
 	t.applyIssuance(change)
 	t.applyLabels(change)
+	t.followReplacements(change)
 	for _, revocation := range change.GetRevocations() {
 		for _, name := range revocation.Names {
 			if r, _ := t.get(name); revocation.Number > r.revoked {
 				r.revoked, r.unsure = revocation.Number, revocation.Unsure
 				t.set(name, r)
+				if !revocation.Replaces {
+					t.endReplacements(name)
+				}
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -21,7 +22,7 @@ import (
 // in a prefix is followed by one that no name has. Two names of one token then never share an object through that prefix.
 
 // NamePlace stands for a client's name in a prefix.
-const NamePlace = "{name}"
+const NamePlace = label.NamePlace
 
 const (
 	maxJoinedName = 128
@@ -54,7 +55,7 @@ func Joining(token *pb.Token, name string) pki.Identity {
 	rights := identity(token.Rights, name)
 	return pki.Identity{
 		Role: pki.Client, Name: name, Read: rights.Read, Write: rights.Write, Follow: rights.Follow,
-		Recorded: true, NewAfter: pki.Loss{Restore: token.LossRestore, Epoch: token.LossEpoch},
+		Enrolled: token.Replaces, Recorded: true, NewAfter: pki.Loss{Restore: token.LossRestore, Epoch: token.LossEpoch},
 	}
 }
 
@@ -70,6 +71,14 @@ func CheckToken(token *pb.Token) error {
 		return errors.New("a token's certificates must last from a second to 100 years")
 	case len(all) == 0:
 		return errors.New("a token needs at least one prefix")
+	case token.Name != "" && (token.Uses != 1 || token.Listed != 0):
+		return errors.New("a token for one name has one use, and no list")
+	case token.Name != "" && CheckJoinedName(token.Name) != nil:
+		return CheckJoinedName(token.Name)
+	case token.Replaces != 0 && (token.Name == "" || token.Labels != ""):
+		return errors.New("a token that replaces is for one name, which keeps its labels")
+	case label.Set(token.Labels).Check() != nil:
+		return label.Set(token.Labels).Check()
 	}
 	size := 0
 	for _, pattern := range all {
@@ -80,11 +89,36 @@ func CheckToken(token *pb.Token) error {
 		if size += len(longest) + len("follow="); size > maxTokenRights {
 			return fmt.Errorf("a token's prefixes may take %d bytes, with the longest name in them", maxTokenRights)
 		}
-		if len(pattern.Parts) > 1 && (len(pattern.Parts[0]) == 0 || slices.ContainsFunc(pattern.Parts[1:], continuesName.Match)) {
+		if canWiden(pattern) {
 			return fmt.Errorf("with the prefix %q, whoever joins could choose a name that covers other objects: put text before %s, and a / after it", text, NamePlace)
 		}
 	}
 	return nil
+}
+
+func canWiden(pattern *pb.Enrolment_Prefix) bool {
+	return len(pattern.Parts) > 1 && (len(pattern.Parts[0]) == 0 || slices.ContainsFunc(pattern.Parts[1:], continuesName.Match))
+}
+
+// TemplateOf returns the rights of a token that gives a name just the prefixes that it has.
+func TemplateOf(id pki.Identity) *pb.Enrolment {
+	terms := termsOf(pki.Identity{Role: pki.Client, Name: id.Name, Read: id.Read, Write: id.Write, Follow: id.Follow, Expires: unixTime(0)})
+	for _, pattern := range patternsIn(terms) {
+		if canWiden(pattern) {
+			pattern.Parts = [][]byte{[]byte(fillPattern(pattern, id.Name))}
+		}
+	}
+	return terms
+}
+
+// NeedsLevel4 reports whether a token has terms that a node of release 0.5 would not keep to.
+func NeedsLevel4(token *pb.Token) bool {
+	return token.GetLabels() != "" || token.GetName() != "" || token.GetListed() != 0
+}
+
+// Admits reports whether a token is for a name: for that one alone, for a list with it, or for any.
+func (t *Table) Admits(token *pb.Token, name string) bool {
+	return (token.Name == "" || token.Name == name) && (token.Listed == 0 || t.listed.Has(pki.KeyID(token.Key)+name))
 }
 
 func patternsIn(terms *pb.Enrolment) []*pb.Enrolment_Prefix {
@@ -110,6 +144,13 @@ func (t *Table) applyTokens(change *pb.AccessChange) {
 	if token := change.GetToken(); token != nil && t.Token(pki.KeyID(token.Key)) == nil {
 		t.updateToken(pki.KeyID(token.Key), func(r *tokenRow) { r.token, r.lists = token, len(t.former) })
 		t.notePrefixes(token.Rights)
+		if token.Replaces != 0 {
+			t.open.ReplaceOrInsert(openReplacement{token.Name, pki.KeyID(token.Key)}, token.ExpiresMs)
+			t.nextLapse = min(t.nextLapse, token.ExpiresMs)
+		}
+	}
+	for _, name := range change.GetTokenNames().GetNames() {
+		t.listed.ReplaceOrInsert(change.TokenNames.Token+name, struct{}{})
 	}
 	for _, id := range change.GetRevokedTokens() {
 		t.updateToken(id, func(r *tokenRow) { r.revoked = true })
@@ -123,9 +164,13 @@ func (t *Table) Token(id string) *pb.TokenState {
 		return nil
 	}
 	admin, _ := t.get(r.token.Admin)
-	return &pb.TokenState{
+	state := &pb.TokenState{
 		Token: r.token, Used: r.used, Revoked: r.revoked || r.token.Admin != "" && admin.revoked > r.token.AdminEnrolled, EndedByRotation: t.EndedByRotation(id),
 	}
+	if own, _ := t.get(r.token.Name); r.token.Replaces != 0 && r.used == 0 { // Another token, or a readmission, may have come first.
+		state.Revoked = state.Revoked || own.revoked > r.token.Replaces || own.enrolled >= r.token.Replaces
+	}
+	return state
 }
 
 // EndedByRotation reports whether another CA has listed its predecessor's clients since a token was made. A later join would not be on that list.

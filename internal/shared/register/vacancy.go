@@ -2,12 +2,14 @@ package register
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // A name may join only if it takes nothing that the register has given to anyone else: no name, in any case of its letters,
@@ -17,9 +19,12 @@ import (
 // CheckVacant says why a name that has passed CheckJoinedName can't join with a token's rights, or returns nil.
 func (t *Table) CheckVacant(name string, template *pb.Enrolment) error {
 	if other, found := t.namesake("", name); found {
-		state := "is in use"
-		if e := t.Lookup(other); e.Revoked > e.Enrolled {
+		state, e := "is in use", t.Lookup(other)
+		if e.Revoked > e.Enrolled {
 			state = "has been revoked"
+		}
+		if t.CheckReplaceable(other, math.MaxUint64) == nil {
+			state += ": " + howToReplace(other)
 		}
 		return fmt.Errorf("the name %q %s", other, state)
 	}
@@ -89,4 +94,11 @@ func (t *Table) hasPrefixUnder(prefix string) bool {
 		}
 	}
 	return false
+}
+
+// IsReserved reports whether a name is the first admin's, or that of one of a map's machines, in any case of its letters.
+func IsReserved(m *pb.ClusterMap, name string) bool {
+	return strings.EqualFold(name, pki.FirstAdminName) ||
+		slices.ContainsFunc(slices.Concat(m.Nodes, m.FormerNodes), func(n *pb.NodeInfo) bool { return strings.EqualFold(n.Name, name) }) ||
+		slices.ContainsFunc(m.Anchors, func(a *pb.AnchorInfo) bool { return strings.EqualFold(a.Name, name) })
 }
