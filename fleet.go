@@ -74,7 +74,7 @@ type fleetClient struct {
 }
 
 func (c *Client) fleet(idleTimeout time.Duration) fleet.Fleet {
-	return fleet.Fleet{Client: c.fleetCalls(), Runtime: c.rt, Identity: *c.newestRights(), IdleTimeout: idleTimeout}
+	return fleet.Fleet{Client: c.fleetCalls(), Runtime: c.rt, Identity: *c.newestRights(), Labels: c.pool.Labels, IdleTimeout: idleTimeout}
 }
 
 func (c *Client) fleetCalls() fleetClient {

@@ -15,7 +15,13 @@ type Rollout struct {
 	// The default is the top directory of Objects, such as "site/", or the widest part of that which the profile may write.
 	Prefix string
 	// Match, if set, is a pattern of path.Match. The plan then covers only the objects whose whole names match.
-	Match    string
+	Match string
+	// Select, if set, is a selector of labels in Kubernetes' syntax, such as "site=ber". The plan then covers only the objects of the names
+	// that it matches when the plan is made. It is ErrNoMatch if there are none, here or in a wave's selector.
+	Select string
+	// Template says where an object's name has the name whose labels count, as "fleet/*/{name}/config" does.
+	// By default that is the part after the last slash of Prefix.
+	Template string
 	Contents []byte
 	// ContentsOf, in place of Contents, gives each object its own. It is called concurrently, and more than once for an object.
 	// It is called for every object of the plan, and returns an error that matches fs.ErrNotExist for one that is to get none.
@@ -64,6 +70,8 @@ type Rollout struct {
 
 	// Progress, if set, is called about ten times a second.
 	Progress func(RolloutCounts)
+	// WaveEnds, if set, gets the number of objects at which each wave would end if none had moved, once the plan is known.
+	WaveEnds func(objects []int)
 	// Each, if set, gets every object's verdict, Unknown ones too, one call at a time.
 	Each func(Verdict)
 	// Moved, if set, gets the name of every object that counts as moved, just before Each gets its verdict.
@@ -79,6 +87,7 @@ type Rollout struct {
 
 type (
 	// RolloutWave is how many objects have the change when the wave ends: a Percent, or a number of Objects.
+	// Or it adds just the objects that a Selector matched when the plan was made. Only the run that makes the plan can give new selectors.
 	RolloutWave = fleet.Wave
 	// RolloutStop is why a rollout in waves has stopped. Running it again takes it up where it was.
 	RolloutStop = fleet.Stop
@@ -93,6 +102,8 @@ const (
 	StoppedSilent = fleet.StopSilent
 	// StoppedUnproven means that none of the wave has applied the change, though none is silent. They may all be off.
 	StoppedUnproven = fleet.StopUnproven
+	// StoppedEmptyWave means that no object has committed in a wave that is a selector, as when all of them have moved.
+	StoppedEmptyWave = fleet.StopEmptyWave
 	// StoppedUnfinished means that the context ended, or that a call failed.
 	StoppedUnfinished = fleet.StopUnfinished
 )
@@ -193,6 +204,7 @@ func runRollout(ctx context.Context, f fleet.Fleet, plan Rollout) (RolloutCounts
 	}
 	counts, err := f.Run(ctx, fleet.Rollout{
 		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Message: plan.Message, Objects: plan.Objects, All: plan.All, Include: plan.Include,
+		Select: plan.Select, Template: plan.Template, WaveEnds: plan.WaveEnds,
 		Contents: plan.Contents, ContentsOf: plan.ContentsOf, SkipUnchanged: plan.SkipUnchanged, OnlyExisting: plan.OnlyExisting,
 		Overwrite: plan.Overwrite, Rate: plan.Rate, DryRun: plan.DryRun, PlanOnly: plan.PlanOnly, Compare: plan.Compare,
 		Waves: plan.Waves, MaxFailed: plan.MaxFailed, MaxSilent: plan.MaxSilent, Watch: plan.Watch, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
@@ -240,7 +252,7 @@ type RolloutQuery struct {
 
 type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
-	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves, MaxFailed, MaxSilent, Watch and Overwrite,
+	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Select, Waves, MaxFailed, MaxSilent, Watch and Overwrite,
 	// the Hotfixes and the Runs.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report

@@ -49,12 +49,16 @@ deleted objects and agents' reports, and with --from the objects that hold their
 narrow only this run. Running it again with the same ID, from any machine, finishes the job and repeats nothing.
 An object that has changed since the plan is left alone: the ID is closed there, and the object is listed.
 So is a hotfix under --from, unless --overwrite is given: a head that another name made outside any rollout.
+--select plans only the objects of the names whose labels match, and later changes of labels don't alter that.
+The name is the part of an object's that follows the last slash of --prefix, unless --template says where it is.
 It gives up once no object has answered for the length of --timeout.
 
 With --waves it takes the objects in the order of their names, or of their list. After each wave it waits for the
 reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
 length of --timeout, plus twice the --confirm-within of any agent that is confirming, the silent count as failed,
 or against --max-silent if that is given.
+A wave can be a selector, as in --waves 'ring=canary;site=ber,ring=early;100%', where semicolons separate all waves.
+It adds just the objects that it matched when the plan was made, and the rollout stops if none of them can commit.
 Appliances that were off before their wave, or that a technician holds, don't count, but a wave passes only once one
 of its appliances has applied the change. It waits for those that are scheduled, whatever --timeout is.
 The same command carries a stopped rollout on, from any machine.
@@ -191,6 +195,8 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 	}
 	waves := &wavesResult{FailedObjects: []ledgerlock.RolloutStatus{}}
 	plan.Reported = waves.add
+	var waveEnds []int
+	plan.WaveEnds = func(objects []int) { waveEnds = objects }
 	boundMemory := sync.OnceFunc(c.BoundWavesMemory)
 	plan.Progress = func(n ledgerlock.RolloutCounts) {
 		if n.Waves > 0 {
@@ -230,7 +236,7 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 		result.setWaves(waves)
 	}
 	if len(plan.Waves) > 0 && r.rehearses() && result.Objects > 0 {
-		noteWaves(c.Cmd, plan.Waves, result.Objects)
+		noteWaves(c.Cmd, waveEnds)
 	}
 	slices.Sort(result.MovedObjects)
 	slices.SortFunc(result.HotfixObjects, func(a, b ledgerlock.RolloutHotfix) int { return cmp.Compare(a.Object, b.Object) })

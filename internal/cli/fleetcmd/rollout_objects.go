@@ -18,13 +18,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 )
 
 // objectChoice is the flags that choose a rollout's objects and their contents.
 type objectChoice struct {
 	prefix, match, objects, from  string
 	list                          cli.ListFlags
-	template                      string
+	template, selector            string
 	create, openPrefix, overwrite bool
 	contents                      *cli.ContentsFlags
 
@@ -37,10 +38,11 @@ func (o *objectChoice) addFlags(cmd *cobra.Command) {
 	cobra.CheckErr(cmd.MarkFlagRequired("prefix"))
 	cli.AddOpenPrefixFlag(cmd, &o.openPrefix)
 	flags.StringVar(&o.match, "match", "", "plan only the objects whose whole names match this `pattern`, such as 'fleet/*/config'")
+	flags.StringVar(&o.selector, "select", "", "plan only the objects of the names whose labels match this `selector`, such as 'site=ber,ring in (1,2)'")
 	flags.StringVar(&o.objects, "objects", "", "a `file` that names objects, one a line")
 	flags.StringVar(&o.list.Path, "list", "", "a `file` that names appliances, as enroll takes it")
 	flags.StringVar(&o.list.Column, "column", "", "the list is a table (CSV or TSV), and the names have this `heading`")
-	flags.StringVar(&o.template, "template", "", "the object of each name in --list: a `pattern` such as 'fleet/{name}/config'")
+	flags.StringVar(&o.template, "template", "", "the object of each name, for --list or a selector: a `pattern` such as 'fleet/{name}/config'")
 	flags.BoolVar(&o.create, "create", false, "create the objects of --objects, --list or --from that don't exist, or are deleted")
 	flags.StringVar(&o.from, "from", "", "in place of FILE, give each object the file of its name under this `directory`")
 	flags.BoolVar(&o.overwrite, "overwrite", false, "with --from, also replace hotfixes: heads that another name made outside a rollout")
@@ -58,7 +60,7 @@ func fileOrFrom(cmd *cobra.Command, args []string) error {
 func (o *objectChoice) namesObjects() bool { return o.objects != "" || o.list.Path != "" }
 
 func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
-	if err := cli.RefuseEmpty(cmd, "match", "objects", "from", "list", "column", "template"); err != nil {
+	if err := cli.RefuseEmpty(cmd, "match", "objects", "from", "list", "column", "template", "select"); err != nil {
 		return err
 	}
 	fromInput := slices.DeleteFunc(slices.Concat(args, []string{o.objects, o.list.Path}), func(path string) bool { return path != "-" })
@@ -67,8 +69,8 @@ func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
 		return cli.UsageErrorf("--prefix is empty, which would mean every object in the cluster")
 	case err != nil:
 		return cli.UsageErrorf("--match %s: %w", cli.Quote(o.match), err)
-	case o.list.Path == "" && o.template+o.list.Column != "":
-		return cli.UsageErrorf("--template and --column go with --list")
+	case o.list.Path == "" && (o.list.Column != "" || o.template != "" && !o.usesLabels(cmd)):
+		return cli.UsageErrorf("--template and --column go with --list, and --template also with a selector")
 	case o.list.Path != "" && !strings.Contains(o.template, enrolment.NamePlace):
 		return cli.UsageErrorf("--list needs a --template with %s in it, such as '%s%[1]s/config'", enrolment.NamePlace, o.prefix)
 	case strings.ContainsAny(strings.ReplaceAll(o.template, enrolment.NamePlace, ""), "{}"):
@@ -82,12 +84,27 @@ func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
 	case len(fromInput) > 1:
 		return cli.UsageErrorf("standard input can be only one of FILE, --objects and --list")
 	}
+	if _, err := label.Parse(o.selector); err != nil && o.selector != "" {
+		return cli.UsageErrorf("--select: %w", err)
+	}
+	if _, err := label.ParseLayout(o.template, o.prefix); err != nil && o.usesLabels(cmd) {
+		return cli.UsageErrorf("--template: %w", err)
+	}
 	return nil
+}
+
+// usesLabels reports whether the command has a selector, for its objects or as a wave.
+func (o *objectChoice) usesLabels(cmd *cobra.Command) bool {
+	waves, _ := fleet.ParseWaves(cmd.Flag("waves").Value.String()) // The flag's own check refuses bad ones.
+	return o.selector != "" || slices.ContainsFunc(waves, func(w fleet.Wave) bool { return w.Selector != "" })
 }
 
 // given returns the flags that make the same choice.
 func (o *objectChoice) given(cmd *cobra.Command) []string {
-	flags := cli.GivenFlags(cmd, "from", "prefix", "match")
+	flags := cli.GivenFlags(cmd, "from", "prefix", "match", "select")
+	if cmd.Name() == "plan" && o.selector != "" {
+		flags = append(flags, cli.GivenFlags(cmd, "template")...)
+	}
 	if cmd.Name() != "plan" { // A run of a reviewed plan takes all of it.
 		flags = append(flags, cli.GivenFlags(cmd, "objects", "list", "column", "template")...)
 		if o.create {
@@ -110,6 +127,9 @@ func (o *objectChoice) given(cmd *cobra.Command) []string {
 func (o *objectChoice) read(cmd *cobra.Command, args []string, r *ledgerlock.Rollout) (err error) {
 	r.Prefix, r.Match, r.All = o.prefix, o.match, !o.namesObjects()
 	r.IncludeReports, r.IncludeDeleted, r.OnlyExisting = o.namesObjects(), o.create, !o.create
+	if o.usesLabels(cmd) {
+		r.Select, r.Template = o.selector, o.template
+	}
 	if o.from == "" {
 		r.Contents, err = o.contents.Read(cmd, args[0])
 	} else {

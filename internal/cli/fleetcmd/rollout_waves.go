@@ -29,7 +29,7 @@ type waveFlags struct {
 }
 
 func (w *waveFlags) addWaveFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&w.waves, "waves", "", "commit in these `steps`, such as 1%,10%,100% or 3,50%,100%, and wait for the agents' reports after each")
+	cmd.Flags().StringVar(&w.waves, "waves", "", "commit in these `steps`, such as 1%,10%,100% or 3,50%,100% or 'ring=1;100%', and wait for the agents' reports after each")
 	cmd.Flags().IntVar(&w.maxFailed, "max-failed", 0, "with --waves, stop once more than this `number` of appliances have failed or, without --max-silent, gone silent (default 0)")
 	cmd.Flags().IntVar(&w.maxSilent, "max-silent", 0, "with --waves, stop once more than this `number` of appliances have gone silent, and count none of them as failed")
 	cmd.Flags().DurationVar(&w.watch, "watch", 0, "with --waves, watch each wave for this `time` once it has reported: a late failure or loss of contact counts")
@@ -67,10 +67,10 @@ func (w *waveFlags) silenceLimit(cmd *cobra.Command) *int {
 	return &w.maxSilent
 }
 
-func noteWaves(cmd *cobra.Command, waves []ledgerlock.RolloutWave, objects int) {
+func noteWaves(cmd *cobra.Command, ends []int) {
 	var sizes []string
-	for _, w := range waves {
-		sizes = append(sizes, fmt.Sprint(w.Size(objects)))
+	for _, end := range ends {
+		sizes = append(sizes, fmt.Sprint(end))
 	}
 	cli.Note(cmd, "the waves would end at these numbers of objects: %s", strings.Join(sizes, ", "))
 }
@@ -201,6 +201,9 @@ func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again s
 	case n.Stopped == ledgerlock.StoppedFailed:
 		how = tolerating
 		cli.Note(c.Cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, n.MaxFailed)
+	case n.Stopped == ledgerlock.StoppedEmptyWave:
+		how = ", once a run has committed in that wave, or with --waves of shares or numbers"
+		cli.Note(c.Cmd, "stopped, since no object of wave %d has committed, so nothing there has tried the change", n.Wave)
 	case n.Stopped == ledgerlock.StoppedSilent && n.Applied+n.Failed+n.Held+n.Scheduled == 0 && !explained:
 		cli.Note(c.Cmd, "stopped, since %s. %s", noReports, widen)
 	case n.Stopped == ledgerlock.StoppedSilent && n.MaxSilent != nil && n.Silent > *n.MaxSilent:

@@ -308,6 +308,10 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 		if summary["match"] = report.Match; report.Match != "" {
 			text += "; --match " + cli.Quote(report.Match)
 		}
+		if report.Select != "" {
+			summary["select"] = report.Select
+			text += fmt.Sprintf("; --select %q", report.Select)
+		}
 		if len(report.Waves) > 0 {
 			terms := fleet.Terms{Waves: report.Waves, MaxFailed: report.MaxFailed, MaxSilent: report.MaxSilent, Watch: report.Watch}
 			addTerms(summary, terms)

@@ -319,8 +319,19 @@ func describeAccess(a *rescue.Access) string {
 
 // confirmationNeeded tells the admin of a cluster whose access could not be proven current what to do.
 func confirmationNeeded(a *rescue.Access) string {
-	return "the new cluster's access is not proven current, so it serves only admin.toml." + missingAccess(a) +
+	return "the new cluster's access is not proven current, so it serves only admin.toml." + missingAccess(a) + replacedNames(a) +
 		" Once it runs, check `ledgerlock clients`, repeat what is missing, and confirm it with the number that this shows"
+}
+
+func replacedNames(a *rescue.Access) string {
+	var names []string
+	for e := range a.Table.MayBeReplaced() {
+		names = append(names, e.Name)
+	}
+	if a.Proven || len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" A token may have replaced %s, so the old keys have ended: join with that token, or with a new one.", cli.SomeOf(names))
 }
 
 func missingAccess(a *rescue.Access) string {

@@ -21,7 +21,7 @@ var known = []struct {
 }{
 	{"denied", []error{ledgerlock.ErrDenied, profile.ErrNotIssuer, transport.ErrCertificate}},
 	{"invalid", []error{ledgerlock.ErrInvalid, proof.ErrObjectName, ledgerlock.ErrIDInUse, admin.ErrNotRevocable}},
-	{"not_found", []error{ledgerlock.ErrNotFound, ledgerlock.ErrNoRollout, ledgerlock.ErrNoObject, admin.ErrNoToken}},
+	{"not_found", []error{ledgerlock.ErrNotFound, ledgerlock.ErrNoRollout, ledgerlock.ErrNoObject, ledgerlock.ErrNoMatch, admin.ErrNoToken}},
 	{"dropped", []error{ledgerlock.ErrDropped}},
 	{"damaged", []error{ledgerlock.ErrDamaged}},
 	{"too_old", []error{ledgerlock.ErrTooOld}},

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -155,6 +156,8 @@ type Fleet struct {
 	Client   Client
 	Runtime  host.Runtime
 	Identity pki.Identity
+	// Labels is link.Pool.Labels.
+	Labels func(ctx context.Context, prefix string, answered func()) (*label.Directory, error)
 	// IdleTimeout ends an operation once no call has been answered for this long. 0 waits until the context ends.
 	IdleTimeout time.Duration
 }

@@ -18,6 +18,8 @@ const (
 	stopFailed
 	stopSilent
 	stopUnproven
+	// stopEmpty means that a ring has no commit, though the run would go on to a later one.
+	stopEmpty
 	awaitReports
 	watchWave
 	// fillWave lets the run add objects to the open wave, which lacks some.
@@ -28,11 +30,14 @@ const (
 
 // gate is what a run asks of the rollout, and what the record of the waves says.
 type gate struct {
-	// sizes are the numbers of the run's own objects at which its waves end.
+	// sizes are the numbers of the run's own objects at which its waves end. A wave also ends with its ring, whatever its size.
 	sizes     []int
 	maxFailed int
 	// maxSilent is the limit of the silent objects. If it is nil, they count against maxFailed.
 	maxSilent *int
+	// ring is that of the next object that the run would add, and planned has the rings in which the plan was to change any.
+	ring    uint8
+	planned ringSet
 	// open is the first wave that has not passed.
 	open int
 	// exhausted means that the run has no object left to add.
@@ -53,15 +58,20 @@ type standing struct {
 	trial time.Duration
 	// own counts the commits on the run's own objects.
 	own int
+	// rings has those with a commit.
+	rings ringSet
 	// last is the last wave that has a commit.
 	last waveStanding
 }
 
 // waveStanding counts the commits of one wave.
-type waveStanding struct{ number, commits, own, applied, awaited int }
+type waveStanding struct {
+	number, commits, own, applied, awaited int
+	rings                                  ringSet
+}
 
-// add counts a committed object, which is in some wave, and may be one of the run's own.
-func (s *standing) add(status Status, wave int, own bool) {
+// add counts a committed object, which is in some wave and ring, and may be one of the run's own.
+func (s *standing) add(status Status, wave int, ring uint8, own bool) {
 	if wave > s.last.number {
 		s.last = waveStanding{number: wave}
 	}
@@ -69,6 +79,7 @@ func (s *standing) add(status Status, wave int, own bool) {
 	if wave < s.last.number {
 		in = new(waveStanding)
 	}
+	s.rings, in.rings = s.rings.with(ring), in.rings.with(ring)
 	if in.commits++; own {
 		s.own, in.own = s.own+1, in.own+1
 	}
@@ -111,6 +122,8 @@ func (g gate) decide(s standing) decision {
 		return stopSilent
 	case g.maxSilent == nil && s.failed+s.awaited+s.unjudged > g.maxFailed:
 		return stopUnjudged
+	case !g.isDue(s) && g.skipsRing(s):
+		return stopEmpty
 	case !g.isDue(s):
 		return fillWave
 	case s.scheduled > 0:
@@ -121,16 +134,24 @@ func (g gate) decide(s standing) decision {
 		return stopUnproven
 	case g.unwatched:
 		return watchWave
+	case g.skipsRing(s):
+		return stopEmpty
 	}
 	return passWave
 }
 
+// skipsRing reports whether the run would go on past a ring in which nothing has tried the change, as when all of its objects have moved.
+func (g gate) skipsRing(s standing) bool {
+	return !g.exhausted && g.planned.before(g.ring)&^s.rings != 0
+}
+
 // isDue reports whether the last wave must pass before the run commits again. It need not only if the run is in the middle of it:
 // the wave has some of the run's own objects, and those have not brought the run to the end of any of its waves.
+// Nor does it have an object of an earlier ring than the next.
 func (g gate) isDue(s standing) bool {
 	if s.last.commits == 0 {
 		return false
 	}
-	return g.exhausted || s.last.number < g.open || s.last.own == 0 ||
+	return g.exhausted || s.last.number < g.open || s.last.own == 0 || s.last.rings.before(g.ring) != 0 ||
 		slices.ContainsFunc(g.sizes, func(size int) bool { return s.own-s.last.own < size && size <= s.own })
 }

@@ -43,6 +43,7 @@ type change struct {
 type header struct {
 	Change change `json:"change"`
 	Match  string `json:"match,omitzero"`
+	selection
 	Terms
 	// Overwrite means that the plan has its hotfixes among its targets.
 	Overwrite bool   `json:"overwrite,omitzero"`
@@ -62,6 +63,8 @@ type entry struct {
 	Author string `json:"author,omitzero"`
 	// Doubtful means that a salvage may have lost a version after Start, so that a revert has nothing to put back.
 	Doubtful bool `json:"doubtful,omitzero"`
+	// Ring is by the labels at the time of the plan.
+	Ring uint8 `json:"ring,omitzero"`
 }
 
 // skip is why a rollout never commits to an object. It is empty for a target.
@@ -72,6 +75,8 @@ const (
 	skipDeleted    skip = "deleted"
 	skipReport     skip = "report"
 	skipNoContents skip = "no_contents"
+	// skipUnselected is for an object that was given by name, and that the selector did not choose. Other such objects have no entry.
+	skipUnselected skip = "unselected"
 	// skipHotfix is for a head that another name than the plan's author made, outside any rollout.
 	skipHotfix skip = "hotfix"
 	// skipLater is never stored. A run has named an object that was made after the plan.

@@ -114,7 +114,7 @@ func (f Fleet) readHeader(ctx context.Context, id proof.ID) (*plan, error) {
 	if _, p.header, err = readPage[header](ctx, f.Client, p, 0); err != nil {
 		return nil, err
 	}
-	if p.Pages < 0 || p.Pages > maxPages || p.check() != nil {
+	if p.Pages < 0 || p.Pages > maxPages || len(p.Rings) > maxRings || p.check() != nil {
 		return nil, &brokenPlan{prefix, name, errors.New("its header is malformed")}
 	}
 	return p, nil

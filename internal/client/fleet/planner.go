@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -32,14 +33,19 @@ type planner struct {
 	Rollout
 	named, included []string // These are Objects and Include, sorted.
 	origins         *origins
+	chooser         *chooser
 }
 
 // draft returns a plan that has not been stored.
-func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
+func (f Fleet) draft(ctx context.Context, spec Rollout, c *chooser) (*plan, error) {
 	if err := f.checkWrite(spec.Prefix); err != nil {
 		return nil, fmt.Errorf("%w, so it may make no plan there", err)
 	}
-	p := planner{f, spec, slices.Sorted(slices.Values(spec.Objects)), slices.Sorted(slices.Values(spec.Include)), f.newOrigins()}
+	if err := c.readLabels(ctx, f); err != nil {
+		return nil, err
+	}
+	defer func() { c.labels = nil }() // A run keeps its chooser, and has no more use for those.
+	p := planner{f, spec, slices.Sorted(slices.Values(spec.Objects)), slices.Sorted(slices.Values(spec.Include)), f.newOrigins(), c}
 	entries, err := p.listEntries(ctx)
 	if err == nil && f.Client.MayHaveLost() {
 		entries, err = p.amend(ctx, entries, p.skipUnmarkedReport)
@@ -47,7 +53,7 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 	if err == nil && spec.ContentsOf != nil {
 		entries, err = p.amend(ctx, entries, p.addDigest)
 	}
-	h := header{Change: spec.change(), Match: spec.Match, Overwrite: spec.Overwrite, Message: spec.Message}
+	h := header{Change: spec.change(), Match: spec.Match, selection: c.selection, Overwrite: spec.Overwrite, Message: spec.Message}
 	if spec.All || spec.PlanOnly { // The waves of a run of some objects are measured by those, and say nothing of the rest.
 		h.Terms = spec.terms()
 	}
@@ -59,34 +65,45 @@ func (p planner) listEntries(ctx context.Context) (*pages, error) {
 	entries, listed := &pages{rt: p.Runtime, prefix: p.Prefix}, 0
 	wanted := slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.named, p.included))))
 	var problem error
-	create := func(object string) {
-		if err := p.checkCreation(object); err != nil && problem == nil {
-			problem = &ObjectError{object, err}
+	add := func(e entry) {
+		var err error
+		switch chosen := p.chooser.choose(&e); {
+		case !chosen && !p.wants(e.Object):
+			return
+		case !chosen && contains(p.named, e.Object):
+			err = fmt.Errorf("the selector %q does not choose it", p.chooser.Select)
+		case !chosen:
+			e = entry{Object: e.Object, Skip: skipUnselected}
+		case e.Start == 0:
+			err = p.checkCreation(e.Object)
 		}
-		entries.add(entry{Object: object})
+		if err != nil && problem == nil {
+			problem = &ObjectError{e.Object, err}
+		}
+		entries.add(e)
 	}
 	err := p.listObjects(ctx, p.Prefix, func(head Head, isReport bool) {
 		for ; len(wanted) > 0 && wanted[0] <= head.Object; wanted = wanted[1:] {
 			if wanted[0] != head.Object {
-				create(wanted[0])
+				add(entry{Object: wanted[0]})
 			}
 		}
 		if listed++; listed%batchSize == 0 {
 			p.Progress(Counts{Planned: listed})
 		}
 		if Matches(p.Match, head.Object) {
-			entries.add(entry{Object: head.Object, Start: head.Version, Skip: p.skipOf(head, isReport), Doubtful: head.Damaged})
+			add(entry{Object: head.Object, Start: head.Version, Skip: p.skipOf(head, isReport), Doubtful: head.Damaged})
 		}
 	}, nil)
 	if err != nil {
 		return nil, err
 	}
 	for _, object := range wanted {
-		create(object)
+		add(entry{Object: object})
 	}
 	switch entries.flush(); {
-	case len(entries.packed) > 0:
-		return entries, problem
+	case len(entries.packed) > 0, listed > 0 && p.chooser.Select != "":
+		return entries, cmp.Or(problem, p.chooser.checkChosen())
 	case listed > 0:
 		return nil, fmt.Errorf("%w under %q matches %q", ErrNoObject, p.Prefix, p.Match)
 	}

@@ -22,6 +22,8 @@ type run struct {
 	Fleet
 	Rollout
 	plan    *plan
+	chooser *chooser
+	rings   rings
 	aborts  *abortWatch
 	targets iter.Seq[entry]
 	changed map[string]bool // These are the run's objects that count as skipChanged.
@@ -50,6 +52,10 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	spec.Objects = distinct(spec.Objects)
 	r := &run{Fleet: f, Rollout: spec, changed: map[string]bool{}, origins: f.newOrigins()}
 	if err := spec.check(); err != nil || !spec.All && len(spec.Objects) == 0 {
+		return r.unsent(), err
+	}
+	var err error
+	if r.chooser, err = spec.newChooser(); err != nil {
 		return r.unsent(), err
 	}
 	var different difference
@@ -100,7 +106,7 @@ func (r *run) obtainPlan(ctx context.Context) error {
 	stored, err := r.loadPlan(ctx, r.ID, r.Client.Lookup)
 	if errors.Is(err, errNoPlan) && !errors.Is(err, link.ErrTooOld) {
 		abortedFirst := errors.Is(err, errAbortedFirst)
-		if r.plan, err = r.draft(ctx, r.Rollout); err != nil {
+		if r.plan, err = r.draft(ctx, r.Rollout, r.chooser); err != nil {
 			return err
 		}
 		if err = r.chooseTargets(ctx); err != nil {
@@ -157,6 +163,10 @@ func (r *run) begin() {
 	c.Aborted, c.Watch = r.plan.aborted, r.Watch
 	r.aborts = r.newAbortWatch(r.plan)
 	r.reported, r.left = make([]bool, c.Objects), c.Objects
+	r.findRings()
+	if len(r.Waves) > 0 && r.WaveEnds != nil {
+		r.WaveEnds(r.rings.waveEnds(r.Waves, c.Objects))
+	}
 }
 
 // rest yields the targets that have not been reported. No job may be running while it looks for the next.
@@ -274,7 +284,7 @@ func (r *run) plannedContents(e entry) ([]byte, error) {
 
 // commitNext takes the ID to its verdict on the next n targets that have none.
 func (r *run) commitNext(ctx context.Context, n int) error {
-	for batch := range r.next(n, batchSize) {
+	for batch := range firstOf(r.rest(), n, batchSize) {
 		if err := r.commitBatch(ctx, batch); err != nil {
 			return err
 		}
@@ -282,10 +292,10 @@ func (r *run) commitNext(ctx context.Context, n int) error {
 	return nil
 }
 
-// next yields the first n of the rest, up to size at a time. It reuses the slice.
-func (r *run) next(n, size int) iter.Seq[[]target] {
+// firstOf yields the first n of some targets, up to size at a time. It reuses the slice.
+func firstOf(targets iter.Seq[target], n, size int) iter.Seq[[]target] {
 	return func(yield func([]target) bool) {
-		for before, batch := range batches(r.rest(), min(n, size)) {
+		for before, batch := range batches(targets, min(n, size)) {
 			batch = batch[:min(len(batch), n-before)]
 			if !yield(batch) || before+len(batch) == n {
 				return
@@ -360,6 +370,7 @@ func (r *run) report(t target, a Answer, sent bool) {
 	defer r.mu.Unlock()
 	c := &r.counts
 	r.reported[t.place], r.left, r.sent = true, r.left-1, r.sent || sent
+	r.rings.left[r.rings.ofEntry(t.entry)]--
 	tooOld, halted := errors.Is(a.Cause, link.ErrTooOld), errors.Is(a.Cause, link.ErrRolledBack)
 	if sent || a.State != Unknown || wouldClose || (r.DryRun || r.PlanOnly) && (tooOld || halted) {
 		c.Unsent--

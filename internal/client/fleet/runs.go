@@ -44,7 +44,11 @@ func (t Terms) String() string {
 	if len(t.Waves) == 0 {
 		return "no waves"
 	}
-	text := fmt.Sprintf("--waves %s --max-failed %d", FormatWaves(t.Waves), t.MaxFailed)
+	waves := FormatWaves(t.Waves)
+	if strings.Contains(waves, ";") {
+		waves = "'" + waves + "'" // No selector has a quote.
+	}
+	text := fmt.Sprintf("--waves %s --max-failed %d", waves, t.MaxFailed)
 	if t.MaxSilent != nil {
 		text += fmt.Sprint(" --max-silent ", *t.MaxSilent)
 	}

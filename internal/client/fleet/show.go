@@ -35,13 +35,13 @@ type Report struct {
 	Aborted bool
 	// NoPlan means that the rollout has lost its plan, or never had one, so that no new run goes on with it.
 	NoPlan bool
-	// Author, Message, Match, Waves, MaxFailed, MaxSilent, Watch and Overwrite are the plan's. Only Show sets them.
-	Author, Message, Match string
-	Waves                  []Wave
-	MaxFailed              int
-	MaxSilent              *int
-	Watch                  time.Duration
-	Overwrite              bool
+	// Author, Message, Match, Select, Waves, MaxFailed, MaxSilent, Watch and Overwrite are the plan's. Only Show sets them.
+	Author, Message, Match, Select string
+	Waves                          []Wave
+	MaxFailed                      int
+	MaxSilent                      *int
+	Watch                          time.Duration
+	Overwrite                      bool
 	// Hotfixes are the objects that the plan leaves alone for that reason, in order. They are not among Objects. Only Show sets them.
 	Hotfixes []Hotfix
 	// Runs are what the rollout's runs went by, oldest first. Show sets them once any object has committed.
@@ -177,7 +177,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	}
 	report := Report{
 		Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil,
-		Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed, MaxSilent: p.MaxSilent, Watch: p.Watch, Overwrite: p.Overwrite,
+		Message: p.Message, Match: p.Match, Select: p.Select, Waves: p.Waves, MaxFailed: p.MaxFailed, MaxSilent: p.MaxSilent, Watch: p.Watch, Overwrite: p.Overwrite,
 	}
 	for e := range p.pages.all() {
 		if e.Skip == skipHotfix && p.undoes == nil && strings.HasPrefix(e.Object, p.under) {

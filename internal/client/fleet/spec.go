@@ -19,6 +19,7 @@ import (
 type Rollout struct {
 	ID                             proof.ID
 	Prefix, Match, Message         string
+	Select, Template               string
 	All                            bool
 	Objects, Include               []string
 	Contents                       []byte
@@ -36,6 +37,7 @@ type Rollout struct {
 	Compare                        func(object string, before, after []byte)
 	Reported                       func(Status)
 	Progress                       func(Counts)
+	WaveEnds                       func(objects []int)
 	// Each gets every object's last answer, one call at a time. The flag is set if the object counts as moved.
 	Each func(object string, a Answer, moved bool)
 }

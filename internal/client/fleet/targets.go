@@ -22,7 +22,7 @@ func (d difference) Error() string { return "the ID belongs to another plan: " +
 
 func differs(format string, args ...any) error { return difference(fmt.Sprintf(format, args...)) }
 
-// compareHeader returns a difference unless the plan is for the run's prefix, pattern and kind of contents.
+// compareHeader returns a difference unless the plan is for the run's prefix, pattern, selectors and kind of contents.
 func (r *run) compareHeader() error {
 	switch p := r.plan; {
 	case p.Change.Reverts != proof.ID{}:
@@ -37,7 +37,7 @@ func (r *run) compareHeader() error {
 		return differs("it has other contents")
 	case p.Overwrite && !r.Overwrite:
 		return differs("it overwrites hotfixes, which every run must ask for")
-	case r.PlanOnly && len(r.Waves) > 0 && (!slices.Equal(p.Waves, r.Waves) || !p.sameLimits(r.terms()) || r.Watch > 0 && p.Watch != r.Watch):
+	case r.PlanOnly && len(r.Waves) > 0 && (!slices.EqualFunc(p.Waves, r.Waves, Wave.isLike) || !p.sameLimits(r.terms()) || r.Watch > 0 && p.Watch != r.Watch):
 		if len(p.Waves) == 0 { // A run may bring waves of its own, but nothing would keep these.
 			return differs("it has no waves, and a plan never changes")
 		}
@@ -45,7 +45,7 @@ func (r *run) compareHeader() error {
 	case r.PlanOnly && r.Message != "" && p.Message != r.Message:
 		return differs("it has the message %q, and a plan never changes", p.Message)
 	}
-	return nil
+	return r.chooser.compare(r.plan.selection)
 }
 
 // findChanged finds those of the run's objects that held their contents when the plan was made, and may no longer.
@@ -187,6 +187,7 @@ func (r *run) countEntry(e entry) {
 		c.Reports++
 	case skipNoContents:
 		c.NoContents++
+	case skipUnselected:
 	case skipHotfix:
 		c.Objects++
 		r.hotfixes++
@@ -202,6 +203,8 @@ func (r *run) chooseNamed(ctx context.Context, named []entry) (iter.Seq[entry], 
 	for _, e := range named {
 		switch {
 		case e.Skip == skipNoContents, e.Skip == skipDeleted && r.IncludeDeleted, e.Skip == skipReport && r.IncludeReports:
+			return nil, lacks(e.Object)
+		case e.Skip == skipUnselected, e.Skip == skipLater && r.plan.Select != "":
 			return nil, lacks(e.Object)
 		case e.Skip == skipLater:
 			later = append(later, e.Object)

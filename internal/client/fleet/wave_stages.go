@@ -16,7 +16,8 @@ func (w *waves) commitInStages(ctx context.Context, n int) error {
 	ahead := w.newReadAhead(ctx)
 	defer ahead.stop()
 	var entered []target
-	for batch := range w.next(n, stageSize) {
+	inRing := filter(w.rest(), func(t target) bool { return w.rings.ofEntry(t.entry) == w.ring })
+	for batch := range firstOf(inRing, n, stageSize) {
 		var enterErr, commitErr error
 		entering := host.NewGroup(w.Runtime)
 		entering.Go(func() { enterErr = w.enter(ctx, batch) })

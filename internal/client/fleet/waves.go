@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ const (
 	StopFailed     Stop = "failed"
 	StopSilent     Stop = "silent"
 	StopUnproven   Stop = "unproven"
+	StopEmptyWave  Stop = "empty_wave"
 	StopUnfinished Stop = "unfinished"
 )
 
@@ -64,7 +66,9 @@ type waves struct {
 	log   *waveLog
 	tally *tally
 	named []string // This is Objects, sorted.
-	sizes []int    // These are as in the gate.
+	sizes []int    // These are as in the gate, with one for each wave. It is negative if the wave ends only with its ring.
+	// ring is the one to which the run adds objects.
+	ring uint8
 	// entered is the last wave to which this run has added objects.
 	entered int
 	// watched is the last wave as it was when this run began to watch it. A wave that has grown since must be watched again.
@@ -83,9 +87,7 @@ type waves struct {
 func (r *run) commitInWaves(ctx context.Context) error {
 	log := r.newWaveLog(r.plan)
 	w := &waves{run: r, log: log, tally: r.newTally(log), named: slices.Sorted(slices.Values(r.Objects)), unjudged: map[nameKey]bool{}}
-	for _, wave := range r.Waves {
-		w.sizes = append(w.sizes, wave.Size(r.counts.Objects-len(r.changed)-r.hotfixes))
-	}
+	w.sizes = r.rings.waveSizes(r.Waves, r.counts.Objects-len(r.changed)-r.hotfixes)
 	r.committed = slices.Grow(r.committed, r.left)
 	err := w.commitAll(ctx)
 	if errors.Is(err, errAborted) {
@@ -104,7 +106,7 @@ func (r *run) commitInWaves(ctx context.Context) error {
 
 func (w *waves) commitAll(ctx context.Context) error {
 	if w.plan.aborted {
-		w.counts.Wave = w.waveOf(w.reached()) + 1
+		w.counts.Wave = w.waveReached()
 		return errAborted
 	}
 	if len(w.plan.Waves) == 0 {
@@ -119,28 +121,35 @@ func (w *waves) commitAll(ctx context.Context) error {
 		if err := w.await(ctx, first); err != nil || w.left == 0 {
 			return err
 		}
-		if err := w.commitUpTo(ctx, w.sizes[w.waveOf(w.reached()+1)]); err != nil {
+		next := w.reached() + 1
+		w.ring = w.rings.next()
+		w.counts.Wave = w.waveNumber(w.ring, next)
+		if err := w.commitUpTo(ctx, w.sizes[w.waveOf(next)]); err != nil {
 			return err
 		}
 	}
 }
 
 // takeUp reads the record of the waves. If this run can store none, neither could the earlier runs of its profile.
-// If those have ended with a wave, it then tells the earlier waves by the order of its objects, so that they can't vouch for the last.
+// If those have ended with a wave, it then tells the earlier waves by its rings and the order of its objects, so that they can't vouch for the last.
 func (w *waves) takeUp(ctx context.Context) error {
 	err := w.log.readOn(ctx)
-	last := slices.Index(w.sizes, w.reached())
-	if err != nil || !w.log.unwritable || last < 1 {
+	if err != nil || !w.log.unwritable {
 		return err
 	}
-	earlier := waveRecord{Wave: w.log.open}
+	earlier, inEarlierWaves, lastRing := waveRecord{Wave: w.log.open}, 0, w.lastRingReached()
+	if last := slices.Index(w.sizes, w.reached()); last > 0 {
+		inEarlierWaves = w.sizes[last-1]
+	}
 	w.sortCommits()
-	for e := range w.targets {
-		if _, committed := w.searchCommits(e.Object); committed && len(earlier.Objects) < w.sizes[last-1] {
-			earlier.Objects = append(earlier.Objects, keyOfName(e.Object))
+	for ring := range lastRing + 1 {
+		for e := range filter(w.targets, func(e entry) bool { return w.rings.ofEntry(e) == ring }) {
+			if _, committed := w.searchCommits(e.Object); committed && (ring < lastRing || len(earlier.Objects) < inEarlierWaves) {
+				earlier.Objects = append(earlier.Objects, keyOfName(e.Object))
+			}
 		}
 	}
-	if !slices.ContainsFunc(earlier.Objects, w.log.has) {
+	if len(earlier.Objects) > 0 && !slices.ContainsFunc(earlier.Objects, w.log.has) {
 		w.log.apply(earlier)
 		w.log.apply(waveRecord{Wave: earlier.Wave + 1})
 	}
@@ -152,19 +161,45 @@ func (w *waves) waveOf(objects int) int {
 	return slices.IndexFunc(w.sizes, func(size int) bool { return size >= objects })
 }
 
+// waveNumber counts from 1 to the first wave that has so many objects, or that selects a ring or a later one.
+func (w *waves) waveNumber(ring uint8, objects int) int {
+	selected := uint8(0)
+	for i, wave := range w.Waves {
+		if wave.Selector != "" {
+			selected++
+		}
+		if selected > ring || w.sizes[i] >= objects {
+			return i + 1
+		}
+	}
+	return len(w.Waves)
+}
+
+// waveReached is the number of the wave that the commits have come to.
+func (w *waves) waveReached() int { return w.waveNumber(w.lastRingReached(), w.reached()) }
+
+func (w *waves) lastRingReached() (ring uint8) {
+	for _, c := range w.committed {
+		if ring = max(ring, w.rings.ofObject(c.object)); ring == w.rings.last {
+			break
+		}
+	}
+	return ring
+}
+
+// commitUpTo ends early if the ring does.
 func (w *waves) commitUpTo(ctx context.Context, size int) error {
-	w.counts.Wave = w.waveOf(size) + 1
 	batch := size
 	if w.Rate > 0 {
 		batch = int(min(math.Ceil(w.Rate*checkEvery.Seconds()), float64(size)))
 	}
-	for reached := w.reached(); w.left > 0 && reached < size; reached = w.reached() {
+	for reached := w.reached(); w.rings.left[w.ring] > 0 && reached < size; reached = w.reached() {
 		aim := min(size, reached+batch)
 		if err := w.commitInStages(ctx, aim-reached); err != nil {
 			return err
 		}
 		among := w.enteredByOthers()
-		if reached = w.reached(); w.left == 0 || reached >= size {
+		if reached = w.reached(); w.rings.left[w.ring] == 0 || reached >= size {
 			break
 		} else if reached < aim { // What has kept these objects from committing may hold for many more.
 			among = w.plan.targets()
@@ -184,7 +219,7 @@ func (w *waves) await(ctx context.Context, full bool) error {
 	var heard time.Duration
 	scheduled := 0
 	for most, commits, counted := math.MinInt, 0, false; ; counted = true {
-		c.Wave, c.Waiting = w.waveOf(w.reached())+1, len(w.committed) > 0
+		c.Wave, c.Waiting = w.waveReached(), len(w.committed) > 0
 		if err := w.countForGate(ctx, full, counted); err != nil {
 			return err
 		}
@@ -234,6 +269,7 @@ func (w *waves) countForGate(ctx context.Context, full, counted bool) error {
 func (w *waves) gate(patient bool) gate {
 	return gate{
 		sizes: w.sizes, maxFailed: w.MaxFailed, maxSilent: w.MaxSilent, open: w.log.open, exhausted: w.left == 0, patient: patient,
+		ring: w.rings.next(), planned: w.rings.planned,
 		unwatched: w.Watch > 0 && !w.log.watched[w.standing.last.number] && !w.hasWatched(),
 	}
 }
@@ -261,7 +297,10 @@ func (w *waves) stop(d decision) error {
 		return fmt.Errorf("the change may have failed on %d of the objects, whose shard is halted or has the ID as too old, so the waves can't go on: "+
 			"check those appliances, and then use a new ID, or allow that many more failures", len(w.unjudged))
 	}
-	w.counts.Stopped = map[decision]Stop{stopFailed: StopFailed, stopSilent: StopSilent, stopUnproven: StopUnproven, stopUnjudged: StopUnfinished}[d]
+	if d == stopEmpty {
+		w.counts.Wave = w.waveNumber(uint8(bits.TrailingZeros32(uint32(w.rings.planned&^w.standing.rings))), math.MaxInt)
+	}
+	w.counts.Stopped = map[decision]Stop{stopFailed: StopFailed, stopSilent: StopSilent, stopUnproven: StopUnproven, stopEmpty: StopEmptyWave, stopUnjudged: StopUnfinished}[d]
 	return errStopped
 }
 
@@ -319,7 +358,7 @@ func (w *waves) count(ctx context.Context, everyAgent bool) error {
 	c, byReport := &w.counts, map[State]int{}
 	w.standing, c.RolledBack = standing{unjudged: len(w.unjudged)}, 0
 	for s := range w.statuses {
-		w.standing.add(s, w.log.waveOfCommit(s.Object), w.isNamed(s.Object))
+		w.standing.add(s, w.log.waveOfCommit(s.Object), w.rings.ofObject(s.Object), w.isNamed(s.Object))
 		if byReport[s.Report]++; s.RolledBack {
 			c.RolledBack++
 		}

@@ -77,7 +77,7 @@ func (s Selector) MatchesMap(set map[string]string) bool {
 	return s.parsed == nil || s.parsed.Matches(labels.Set(set))
 }
 
-// String writes the selector in the one form that all its spellings share, but for the order of terms with the same key.
+// String writes the selector in its canonical form, with rising keys and no needless space.
 func (s Selector) String() string {
 	if s.parsed == nil {
 		return ""

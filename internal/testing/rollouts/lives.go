@@ -55,9 +55,14 @@ type Fleet interface {
 	Mend()
 	// Lose accepts the loss of all that one shard has committed since before the rollout.
 	Lose()
+	// RingOf returns the value of the label ring that an object had when the fleet was made. It is negative if there are no labels.
+	RingOf(object string) int
 	// Show returns the rollout's objects, in order.
 	Show() []ledgerlock.RolloutStatus
 }
+
+// Ring is the value of the label ring that an appliance is to have, if a Fleet has labels. The first and the last are in ring 0.
+func Ring(appliance int) int { return min(appliance, fleetSize-1-appliance, 2) }
 
 // LifeCounts say how much PlayLives has checked.
 type LifeCounts struct{ Runs, HeldBack, Shown, Finished int }
@@ -86,6 +91,9 @@ type lives struct {
 func PlayLives(t *testing.T, newFleet func(appliances int) Fleet, random *rand.Rand, steps int, withLoss bool) LifeCounts {
 	m := &lives{Fleet: newFleet(fleetSize), t: t, random: random}
 	m.spec.Waves, m.spec.MaxFailed = []ledgerlock.RolloutWave{{Objects: 2}, {Objects: 3 + random.IntN(2)}, {Percent: 100}}, random.IntN(2)
+	if m.RingOf("") >= 0 {
+		m.spec.Waves = []ledgerlock.RolloutWave{{Selector: "ring=0"}, {Selector: "ring=1"}, {Percent: 100}}
+	}
 	for i := range m.appliances {
 		m.appliances[i].Fate = []Fate{Applies, Applies, Applies, Applies, Fails, IsCutOff, IsCutOff}[random.IntN(7)]
 		m.switchPower(i)
@@ -211,6 +219,9 @@ func (m *lives) startRun() {
 		if v.Outcome == ledgerlock.Committed && !v.Earlier && barred {
 			m.fail("run %d has committed to %s past too many harmed appliances", number, v.Object)
 		}
+		if v.Outcome == ledgerlock.Committed && m.RingOf(v.Object) > 0 && !m.appliances[0].hasApplied() && !m.appliances[fleetSize-1].hasApplied() {
+			m.fail("run %d has committed to %s before any of the first ring had applied the change", number, v.Object)
+		}
 	}
 	m.note("run %d starts on %v, and watches for %s", number, own, spec.Watch)
 	m.runs = append(m.runs, m.Start(spec, own, func(n ledgerlock.RolloutCounts, err error) {
@@ -220,7 +231,7 @@ func (m *lives) startRun() {
 		switch succeeded := err == nil && n.Stopped == "" && n.Outcome() == ledgerlock.Committed; {
 		case succeeded && barred:
 			m.fail("run %d has succeeded in spite of too many harmed appliances", number)
-		case n.Committed > 2*spec.Waves[0].Objects && m.count((*Appliance).hasApplied) == 0: // Two lists may each have had a first wave.
+		case n.Committed > 2*max(spec.Waves[0].Objects, 1) && m.count((*Appliance).hasApplied) == 0: // Two lists may each have had a first wave.
 			m.fail("run %d has passed a wave that nobody has applied", number)
 		}
 	}))

@@ -50,6 +50,8 @@ type Trial struct {
 	MaxSilent int
 	// Watched means that each wave is watched for longer than a late fate takes.
 	Watched bool
+	// Rings, if set, has each object's value of the label ring. The waves select 0 and 1.
+	Rings []int
 }
 
 // NewTrial draws one at random.
@@ -82,12 +84,51 @@ func (trial Trial) SetTerms(spec *ledgerlock.Rollout) {
 	}
 }
 
-// end returns the bounds of the first wave that must not pass, or else of the last wave.
-func (trial Trial) end() (from, to int, stops bool) {
-	failed, silent := 0, 0
+// InRings returns the trial with appliances in rings at random, and with selectors among its waves.
+func (trial Trial) InRings(random *rand.Rand) Trial {
+	trial.Rings = []int{0, 1, 2}
+	for len(trial.Rings) < len(trial.Fates) {
+		trial.Rings = append(trial.Rings, min(random.IntN(4), 2))
+	}
+	random.Shuffle(len(trial.Rings), func(i, j int) { trial.Rings[i], trial.Rings[j] = trial.Rings[j], trial.Rings[i] })
+	trial.Waves = []ledgerlock.RolloutWave{{Selector: "ring=0"}, {Selector: "ring in (0, 1)"}, {Percent: 100}}
+	if at := random.IntN(4); at < 3 {
+		trial.Waves = slices.Insert(trial.Waves, at, ledgerlock.RolloutWave{Objects: 1 + random.IntN(7)})
+	}
+	return trial
+}
+
+// order returns the objects in the order in which they are to commit, and the places at which a wave ends.
+func (trial Trial) order() (objects, ends []int) {
+	for i := range trial.Fates {
+		objects = append(objects, i)
+	}
+	if trial.Rings != nil {
+		slices.SortStableFunc(objects, func(a, b int) int { return trial.Rings[a] - trial.Rings[b] })
+	}
+	inRings := 0
 	for _, wave := range trial.Waves {
-		from, to = to, wave.Size(len(trial.Fates))
-		for _, fate := range trial.Fates[from:to] {
+		if wave.Selector != "" {
+			ring := trial.Rings[objects[inRings]]
+			inRings = slices.IndexFunc(objects, func(i int) bool { return trial.Rings[i] > ring })
+		}
+		ends = append(ends, max(inRings, wave.Size(len(objects))))
+	}
+	slices.Sort(ends)
+	return objects, slices.Compact(ends)
+}
+
+// end returns the bounds, in that order, of the first wave that must not pass, or else of the last wave.
+func (trial Trial) end() (from, to int, stops bool) {
+	objects, ends := trial.order()
+	var fates []Fate
+	for _, i := range objects {
+		fates = append(fates, trial.Fates[i])
+	}
+	failed, silent := 0, 0
+	for _, end := range ends {
+		from, to = to, end
+		for _, fate := range fates[from:to] {
 			switch {
 			case fate.succeeds() || fate == IsOff || fate == IsHeld:
 			case reports[fate][0] == ledgerlock.RolloutSilent && trial.MaxSilent >= 0:
@@ -96,7 +137,7 @@ func (trial Trial) end() (from, to int, stops bool) {
 				failed++
 			}
 		}
-		if failed > trial.MaxFailed || silent > max(trial.MaxSilent, 0) || !slices.ContainsFunc(trial.Fates[from:to], Fate.succeeds) {
+		if failed > trial.MaxFailed || silent > max(trial.MaxSilent, 0) || !slices.ContainsFunc(fates[from:to], Fate.succeeds) {
 			return from, to, true
 		}
 	}
@@ -121,6 +162,10 @@ func (trial Trial) Judge(t *testing.T, objects []ledgerlock.RolloutStatus, stopp
 		}
 	}
 	from, to, stops := trial.end()
+	order, _ := trial.order()
+	if slices.ContainsFunc(order[to:], func(i int) bool { return objects[i].State == ledgerlock.RolloutCommitted }) {
+		t.Errorf("%+v has committed outside the waves that end at %d: %+v", trial, to, objects)
+	}
 	if committed > to || stops && !stopped {
 		t.Errorf("%+v has passed the wave that ends at %d: %d have committed", trial, to, committed)
 	} else if !doubted && (committed <= from || stopped != stops) {

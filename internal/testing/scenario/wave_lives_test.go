@@ -23,6 +23,7 @@ type livingFleet struct {
 	random *rand.Rand
 	lose   func() error
 	mend   func()
+	rings  map[string]int
 }
 
 // newLivingFleet gives a fleet that is to have a loss a second shard, which outlasts it.
@@ -43,6 +44,13 @@ func newLivingFleet(t *testing.T, random *rand.Rand, appliances int, withLoss bo
 	}
 	f.plan = ledgerlock.Rollout{ID: f.newID()}
 	return f
+}
+
+func (f *livingFleet) RingOf(object string) int {
+	if f.rings == nil {
+		return -1
+	}
+	return f.rings[object]
 }
 
 func (f *livingFleet) Show() []ledgerlock.RolloutStatus { return f.show() }

@@ -1,0 +1,244 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func (c *cluster) askForToken(terms admin.TokenTerms) (string, error) {
+	k := c.officer()
+	return begin(k, func(ctx context.Context) (string, error) {
+		secret, _, err := k.Admin().CreateToken(ctx, terms)
+		return secret, err
+	}).wait()
+}
+
+func (c *cluster) tokenWith(terms admin.TokenTerms) string { return must.Get(c.askForToken(terms)) }
+
+func replacing(name string) admin.TokenTerms {
+	return admin.TokenTerms{Names: []string{name}, Replace: true}
+}
+
+// accessLog returns what the admins' record would have after a command.
+func (c *cluster) accessLog() (changes [][]byte) {
+	for {
+		call := &pb.AccessCall{Call: &pb.AccessCall_Changes_{Changes: &pb.AccessCall_Changes{After: uint64(len(changes))}}}
+		more := c.send(adminID, c.nodes[0], accessRequest(call)).wait().Access.Changes
+		if changes = append(changes, more...); len(more) == 0 {
+			return changes
+		}
+	}
+}
+
+// joinedAs returns an appliance that has joined under a name, with a certificate that outlasts any test, and that identity.
+func (c *cluster) joinedAs(name string) (newcomer, pki.Identity) {
+	n := c.newNewcomer()
+	joined := must.Get(n.join(c.tokenWith(admin.TokenTerms{Write: []string{object, "units/{name}/"}}), name).wait())
+	n.use(joined)
+	return n, joined.Credentials.Identity
+}
+
+// joinFor begins a join that gives up after some time, so that it may miss its reply.
+func (n newcomer) joinFor(limit time.Duration, token, name string) {
+	n.process.Go(func() {
+		ctx, cancel := n.process.WithTimeout(limit)
+		defer cancel()
+		_, _ = ledgerlock.Join(ctx, token, name, n.key, nil, func(s *setup.Client) { s.Runtime, s.Applicant = n.process, n.process.Applicant })
+	})
+}
+
+// serves reports whether any node answers a read by a certificate.
+func (c *cluster) serves(who pki.Identity) bool {
+	for _, s := range c.nodes {
+		if c.greeting(who, s) == nil && c.send(who, s, readRequest()).wait().GetStatus() == pb.Reply_OK {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAReplacementEndsTheOldKeyAndKeepsTheRest(t *testing.T) {
+	c := newCluster(t)
+	old, oldID := c.joinedAs("x")
+	c.label(labelled("x", "site=ber"))
+	c.ends(old.put("by the old key"), "v1")
+	fresh := c.newNewcomer()
+	_, err := fresh.join(c.newToken(1), "x").wait()
+	must.Fail(t, err, "token create --name x --replace")
+
+	token := c.tokenWith(replacing("x"))
+	_, err = fresh.join(token, "y").wait()
+	must.Fail(t, err, `is not for the name "y"`)
+	_, err = old.join(token, "x").wait()
+	must.Fail(t, err, "that the token is to end")
+	c.ends(old.put("until the join"), "v2")
+	ticket := c.newTicketHolder(oldID)
+	ticket.isServedBy(c.nodes...)
+
+	joined := must.Get(fresh.join(token, "x").wait())
+	v, err := old.put("on its open connection").wait()
+	must.Equal(t, errors.Is(cmp.Or(err, v.Cause), ledgerlock.ErrDenied), true)
+	for _, s := range c.nodes {
+		must.Equal(t, ticket.ask(s, readRequest()).GetStatus(), pb.Reply_DENIED)
+	}
+	_, err = begin(old.client, old.Renew).wait()
+	must.Fail(t, err, "revoked")
+	must.Equal(t, joined.Credentials.Identity.SameRights(oldID), true)
+	fresh.use(joined)
+	c.ends(fresh.put("by the new key"), "v3")
+	get(fresh.client, fresh.Renew)
+	must.Equal(t, c.labelsOf("x"), "site=ber")
+
+	must.Get(fresh.join(token, "x").wait())
+	_, err = c.newNewcomer().join(token, "x").wait()
+	must.Fail(t, err, "revoked or replaced since")
+	must.Get(c.officer().revoke("x").wait())
+	must.Equal(t, c.serves(joined.Credentials.Identity), false)
+}
+
+func TestANodeThatMissedAReplacementServesNoOldKey(t *testing.T) {
+	c := newCluster(t, withGateway)
+	_, old := c.joinedAs("x")
+	token, e := c.tokenWith(replacing("x")), c.nodes[4]
+	c.RunFor(time.Second)
+	release := c.keepMapsFrom(e)
+	defer release()
+	must.Get(c.newNewcomer().join(token, "x", "a").wait())
+	must.Equal(t, c.send(old, e, readRequest()).wait().Status == pb.Reply_OK, false)
+}
+
+func TestAReplacementWaitsForEveryShard(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	c.joinedAs("x")
+	token, n := c.tokenWith(replacing("x")), c.newNewcomer()
+	each(c.nodes[1:], (*server).kill)
+	_, err := n.join(token, "x", "a").wait()
+	must.Fail(t, err, "some shard has yet to enforce")
+	each(c.nodes[1:], (*server).start)
+	must.Get(n.join(token, "x", "a").wait())
+}
+
+func TestNoTokenReplacesAnAdmin(t *testing.T) {
+	c := newCluster(t)
+	enroll := func(id pki.Identity) {
+		id.Expires = time.Unix(4e9, 0)
+		for change := range register.Batches(func(yield func(register.Entry) bool) { yield(register.Entry{Identity: id}) }, register.MaxChange) {
+			must.Equal(t, c.send(adminID, c.a, accessRequest(&pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}})).wait().Status, pb.Reply_OK)
+		}
+	}
+	enroll(aliceID)
+	for name, refusal := range map[string]string{aliceID.Name: "only a client", adminID.Name: "only a client", "nobody": "nothing to replace"} {
+		terms := replacing(name)
+		terms.Write = []string{"units/{name}/"}
+		_, err := c.askForToken(terms)
+		must.Fail(t, err, refusal)
+	}
+	c.joinedAs("x")
+	token := c.tokenWith(replacing("x"))
+	enroll(pki.Identity{Role: pki.Admin, Name: "x"})
+	_, err := c.newNewcomer().join(token, "x").wait()
+	must.Fail(t, err, "only a client")
+}
+
+func TestRevokingANameEndsTheTokenThatReplacesIt(t *testing.T) {
+	c := newCluster(t)
+	c.joinedAs("x")
+	token := c.tokenWith(replacing("x"))
+	must.Get(c.officer().revoke("x").wait())
+	_, err := c.newNewcomer().join(token, "x").wait()
+	must.Fail(t, err, "needs a new token")
+	must.Equal(t, c.serves(must.Get(c.newNewcomer().join(c.tokenWith(replacing("x")), "x").wait()).Credentials.Identity), true)
+}
+
+// restoreUnproven restores a backup with a copy of the access log and no word from the old anchors, and confirms its access.
+func (c *cluster) restoreUnproven(d *desk, b *pb.Backup, record [][]byte) {
+	c.switchTo(c.writeFoldersWith(d, b, record, func(access *rescue.Access) { access.Prove(nil) }))
+	c.RunFor(patience)
+	k := c.officer()
+	number := get(k, k.Admin().Access).Number
+	get(k, func(ctx context.Context) (any, error) { return nil, k.Admin().ConfirmAccess(ctx, number) })
+}
+
+// Appliances race for a name with one or two tokens, lose replies and ask again, while nodes restart. The record ends at the last token,
+// or somewhere after it. The flag -seed gives other runs.
+func TestNoRestoreRevivesAReplacedKey(t *testing.T) {
+	for i := range uint64(6) {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			random, c := rand.New(rand.NewPCG(*seed, i)), newCluster(t)
+			c.fill(1, 1)
+			_, first := c.joinedAs("x")
+			_, bystander := c.joinedAs("y")
+			d := c.newDesk()
+			b := d.backUp(false)
+			holders := []pki.Identity{first} // These have had the name, in order.
+			var last newcomer
+			var token string
+			var recorded int
+			for range 1 + random.IntN(2) {
+				token = c.tokenWith(replacing("x"))
+				recorded = len(c.accessLog())
+				rivals := []newcomer{c.newNewcomer(), c.newNewcomer()}
+				for range 4 {
+					rivals[random.IntN(2)].joinFor(time.Duration(random.Int64N(int64(200*time.Millisecond)))>>random.IntN(6), token, "x")
+					if c.RunFor(time.Duration(random.Int64N(int64(50 * time.Millisecond)))); random.IntN(4) == 0 {
+						c.nodes[random.IntN(len(c.nodes))].restart()
+					}
+				}
+				c.RunFor(patience)
+				before := len(holders)
+				for _, n := range rivals {
+					if joined, err := n.join(token, "x").wait(); !errors.Is(err, ledgerlock.ErrDenied) {
+						last, holders = n, append(holders, must.Get(joined, err).Credentials.Identity)
+					}
+				}
+				must.Equal(t, len(holders), before+1)
+				must.Equal(t, c.serves(holders[before-1]), false)
+			}
+			log := c.accessLog()
+			c.restoreUnproven(d, b, log[:recorded+random.IntN(len(log)-recorded+1)*int(i%2)])
+
+			oldKeysAreOut := func() {
+				for _, old := range holders[:len(holders)-1] {
+					must.Equal(t, c.serves(old), false)
+				}
+			}
+			oldKeysAreOut()
+			must.Equal(t, c.serves(bystander), true)
+			must.Equal(t, c.serves(must.Get(last.join(token, "x").wait()).Credentials.Identity), true)
+			oldKeysAreOut()
+		})
+	}
+}
+
+func TestARestoreKeepsTheOldKeyIfItsLogShowsThatNoTokenReplacedIt(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	_, old := c.joinedAs("x")
+	d := c.newDesk()
+	b := d.backUp(false)
+	lapsing := replacing("x")
+	lapsing.ExpiresIn = time.Second
+	c.tokenWith(lapsing)
+	c.RunFor(2 * time.Second)
+	k := c.officer()
+	get(k, func(ctx context.Context) (admin.Token, error) {
+		_, token, err := k.Admin().CreateToken(ctx, replacing("x"))
+		return k.Admin().RevokeToken(ctx, must.Get(token, err).ID)
+	})
+	c.restoreUnproven(d, b, c.accessLog())
+	must.Equal(t, c.serves(old), true)
+}
