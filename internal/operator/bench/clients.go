@@ -89,7 +89,7 @@ func (c *clients) measured(s *setup.Client) {
 
 func (c *clients) add(profile *ledgerlock.Profile, options ...ledgerlock.Option) (*ledgerlock.Client, error) {
 	dir := filepath.Join(c.dir, strconv.FormatInt(c.made.Add(1), 10))
-	client, err := ledgerlock.New(profile, append(options, ledgerlock.WithStateDir(dir), func(s *setup.Client) { s.Isolated, s.Compressed = c.config.Isolated, true })...)
+	client, err := ledgerlock.New(profile, append(options, ledgerlock.WithStateDir(dir), func(s *setup.Client) { s.Isolated, s.Compressed = c.config.Isolated, c.config.Text })...)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ type Config struct {
 	// Size is that of all contents or, with HeavyTail, their median.
 	Size      int
 	HeavyTail bool
-	// Text makes the contents configurations that compress as real ones do, in place of random bytes.
+	// Text makes the contents configurations that compress as real ones do, in place of random bytes. Only those are compressed.
 	Text bool
 	// Contenders is how many further clients of each part update one object, as fast as they can.
 	Contenders int

@@ -54,6 +54,24 @@ func prefetchCalls(calls []*call.Call) {
 		host.Prefetch(host.RegionOf(c))
 	}
 	for _, c := range calls {
-		host.Prefetch(host.RegionOfSlice(c.StatementBuffer()), host.RegionOfString(c.Result.Statement.Object))
+		host.Prefetch(host.RegionOfSlice(c.StatementBuffer()), host.RegionOfString(c.Result.Statement.Object), host.RegionOf(c.Request))
+	}
+}
+
+// prefetchVisits loads what answering some calls by datagram will touch. The loop has served thousands of others since they came.
+func (l *loop) prefetchVisits(calls []*call.Call) {
+	var room [prefetchGroup]*visit
+	visits := room[:0]
+	for _, c := range calls {
+		if r, ok := c.Replier.(*received); ok && r.visit != nil {
+			host.Prefetch(host.RegionOf(&r.back))
+			visits = append(visits, r.visit)
+		}
+	}
+	for _, v := range visits {
+		host.Prefetch(host.RegionOf(v))
+	}
+	for _, v := range visits {
+		host.Prefetch(host.RegionOf(v.account), host.RegionOfSlice(v.calls), host.RegionOfString(v.holder.Who.Name), host.RegionOf(l.port.passes.place(v.id)))
 	}
 }
