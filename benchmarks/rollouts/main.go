@@ -70,6 +70,10 @@ func main() {
 	must.Do(os.WriteFile(filepath.Join(r.dir, "canaries"), []byte(strings.Join(names[:*objects/100], "\n")), 0o600))
 
 	r.time("rollout, creating", "committed", *objects, "rollout one --objects names --create --id", newID())
+	if *labelled {
+		r.timeLabels(ctx, names, newID)
+		return
+	}
 	if *waves != "" {
 		r.timeWaves(ctx, names[:min(*online, *objects)], newID)
 		return
