@@ -7,6 +7,7 @@
 #   NODES (3), DURATION_S (90), and RETENTION of contents (none)
 #   SERVER_CPUS   cores of all nodes and anchors (all)
 #   LOAD_CPUS     cores of the load (all)
+#   BASE_PORT (22000), as for "ledgerlock init"
 #   DATA_DIR      holds the cluster (the temporary directory)
 #   STATE_DIR     holds the clients' intents (/dev/shm)
 set -euo pipefail
@@ -16,7 +17,7 @@ ledgerlock=${LEDGERLOCK:-ledgerlock}
 source "$(dirname "$0")/scratch.sh"
 export LEDGERLOCK_PROFILE=$work/admin.toml LEDGERLOCK_STATE=$state
 
-"$ledgerlock" init --dir "$work" --nodes "${NODES:-3}" --shards 3 >/dev/null 2>&1
+"$ledgerlock" init --dir "$work" --nodes "${NODES:-3}" --shards 3 --base-port "${BASE_PORT:-22000}" >/dev/null 2>&1
 declare -A pid
 for machine in "$work"/{anchor,node}-*; do
 	${SERVER_CPUS:+taskset --cpu-list "$SERVER_CPUS"} "$ledgerlock" serve "$machine" >"$machine.log" 2>&1 &
