@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -14,9 +15,8 @@ import (
 // contents have no pointers, and cost a collection almost nothing. So a heap that is mostly contents is collected sooner.
 // A fixed limit would instead have a node with many clients, or a follower that is behind, do little but collect.
 //
-// The opposite holds for connections, which are small and dear to mark. A burst of commits from a fleet would have every node
-// mark them all twice in its first seconds, just when its clients all need new keys. So a busy node gets room for each connection.
-// journal/fleet-limit.md has the measurements.
+// The opposite holds for a busy node. Its entries are garbage after a second, and each collection delays the calls of that moment.
+// So it gets all the room that the manual's memory leaves. journal/the-tail-at-the-peak.md has the measurements.
 
 const (
 	// The garbage may always grow to leastRoom bytes, and to roomPerScanned times the bytes that a collection must scan.
@@ -25,19 +25,24 @@ const (
 	// Whatever it holds, a heap that could stay within heapBudget does, with budgetPerConnection more for each busy connection.
 	// With Pebble's cache, that makes the manual's 1.5 GiB.
 	heapBudget, budgetPerConnection = 1280 << 20, 30 << 10
-	// A busy node gets roomPerConnection for each connection, up to mostRoom. That keeps it within 1 GiB and 30 KiB a connection.
-	roomPerConnection, mostRoom = 48 << 10, 700 << 20
+	// A busy node gets busyRoom, as far as that keeps its heap within busyBudget, and budgetPerConnection more for each connection.
+	busyRoom, busyBudget = 700 << 20, 1024 << 20
 )
 
 // garbagePercent is the value of GOGC for a heap. It changes in large steps, since setting it stops the process for a moment.
-func garbagePercent(live, scanned, busyConnections uint64) int {
+func garbagePercent(live, scanned uint64, busy bool, connections uint64) int {
 	const step = usualPercent / 4
-	if roomy := min(busyConnections*roomPerConnection, mostRoom) * 100 / max(live, 1<<20) / step * step; roomy >= usualPercent {
-		return int(roomy)
+	var more uint64
+	if busy {
+		more = connections * budgetPerConnection
+		room := min(busyRoom, busyBudget+more-min(live, busyBudget+more))
+		if roomy := room * 100 / max(live, 1<<20) / step * step; roomy >= usualPercent {
+			return int(roomy)
+		}
 	}
 	percent := uint64(usualPercent)
 	room := max(leastRoom, roomPerScanned*scanned)
-	if budget := heapBudget + busyConnections*budgetPerConnection; live < budget {
+	if budget := heapBudget + more; live < budget {
 		room = min(room, budget-live)
 	}
 	for percent > leastPercent && live*percent/100 > room {
@@ -46,7 +51,7 @@ func garbagePercent(live, scanned, busyConnections uint64) int {
 	return int(percent)
 }
 
-// collector is a node's monitor that also suits Go's collector to the node.
+// collector is a node's monitor that also suits Go's collector and scheduler to the node.
 type collector struct {
 	node.Monitor
 	ctx context.Context
@@ -54,26 +59,32 @@ type collector struct {
 
 func (c collector) Watch(v node.View) {
 	c.Monitor.Watch(v)
-	go limitGarbage(c.ctx, v)
+	go followLoad(c.ctx, v)
 }
 
-// limitGarbage keeps the process's collector in step with its heap until ctx ends, unless GOGC has set it.
-func limitGarbage(ctx context.Context, v node.View) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
+// A node counts as busy for busyTicks of loadTick after it last was, so that a short stall does not bring on a collection.
+const loadTick, busyTicks = 100 * time.Millisecond, 50
+
+// followLoad keeps the collector and the scheduler in step with the node until ctx ends. It leaves alone what GOGC or GOMAXPROCS has set.
+func followLoad(ctx context.Context, v node.View) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	var busyConnections uint64
-	for current, ticks := usualPercent, time.Tick(100*time.Millisecond); ; {
+	setsGarbage, setsThreads := os.Getenv("GOGC") == "", os.Getenv("GOMAXPROCS") == ""
+	threads, busyFor := runtime.GOMAXPROCS(0), 0
+	for current, ticks := usualPercent, time.Tick(loadTick); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		// It fades over a few seconds, so that a short stall does not bring on a collection.
-		busyConnections = max(uint64(v.BusyConnections()), busyConnections*63/64)
+		if busyFor = max(busyFor-1, 0); v.Busy() {
+			busyFor = busyTicks
+		}
+		if setsThreads {
+			runtime.GOMAXPROCS(threadsFor(threads, busyFor > 0)) // This stops the process only if the number changes.
+		}
 		metrics.Read(heap)
-		if percent := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), busyConnections); percent != current {
+		percent := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), busyFor > 0, uint64(v.Connections()))
+		if setsGarbage && percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}

@@ -8,23 +8,25 @@ import (
 
 func TestOnlyALargeHeapOfContentsIsCollectedSooner(t *testing.T) {
 	const mib = 1 << 20
-	must.Equal(t, garbagePercent(450*mib, 20*mib, 0), 100)
-	must.Equal(t, garbagePercent(2000*mib, 900*mib, 0), 100) // Many connections make such a heap.
-	must.Equal(t, garbagePercent(800*mib, 20*mib, 0), 50)
-	must.Equal(t, garbagePercent(8000*mib, 20*mib, 0), 25)
+	must.Equal(t, garbagePercent(450*mib, 20*mib, false, 0), 100)
+	must.Equal(t, garbagePercent(2000*mib, 900*mib, false, 0), 100) // Many connections make such a heap.
+	must.Equal(t, garbagePercent(800*mib, 20*mib, false, 0), 50)
+	must.Equal(t, garbagePercent(8000*mib, 20*mib, false, 0), 25)
 }
 
 func TestAHeapThatCanStayWithinTheManualsMemoryDoes(t *testing.T) {
 	const mib = 1 << 20
 	for live := uint64(100 * mib); live <= 1024*mib; live += 4 * mib {
-		must.Equal(t, live+live*uint64(garbagePercent(live, live/2, 24))/100 <= 1281*mib, true)
+		must.Equal(t, live+live*uint64(garbagePercent(live, live/2, true, 24))/100 <= 1281*mib, true)
 	}
 }
 
-func TestABusyNodeGetsRoomForEachConnectionUpToALimit(t *testing.T) {
+func TestABusyNodeGetsRoomUpToALimit(t *testing.T) {
 	const mib = 1 << 20
-	must.Equal(t, garbagePercent(120*mib, 50*mib, 15_000), 575)
-	must.Equal(t, garbagePercent(450*mib, 100*mib, 15_000), 150)
-	must.Equal(t, garbagePercent(450*mib, 50*mib, 24), 100)
-	must.Equal(t, garbagePercent(2000*mib, 900*mib, 200_000), 100)
+	must.Equal(t, garbagePercent(120*mib, 50*mib, true, 15_000), 575)
+	must.Equal(t, garbagePercent(450*mib, 100*mib, true, 15_000), 150)
+	must.Equal(t, garbagePercent(320*mib, 20*mib, true, 0), 200) // A fleet that sends datagrams has no connections.
+	must.Equal(t, garbagePercent(320*mib, 20*mib, false, 0), 100)
+	must.Equal(t, garbagePercent(500*mib, 50*mib, true, 24), 100)
+	must.Equal(t, garbagePercent(2000*mib, 900*mib, true, 200_000), 100)
 }

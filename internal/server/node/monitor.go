@@ -26,13 +26,11 @@ func (v View) Health() *pb.NodeStatus { return v.node.health() }
 // Map is the cluster's layout.
 func (v View) Map() *pb.ClusterMap { return v.node.Map() }
 
-// BusyConnections is the number of connections that carry requests, or 0 unless the node is busy.
-func (v View) BusyConnections() int {
-	if !v.node.rounds.Busy() {
-		return 0
-	}
-	return v.node.clients.Served()
-}
+// Busy reports whether the node has so many requests that work which can wait should.
+func (v View) Busy() bool { return v.node.rounds.Busy() }
+
+// Connections is the number of connections that carry requests.
+func (v View) Connections() int { return v.node.clients.Served() }
 
 // AnchorsCold reports whether the node waits for an admin's word.
 func (v View) AnchorsCold() bool { return v.node.anchors.Cold() }

@@ -130,7 +130,7 @@ func openDB(c Config) (*db, error) {
 		LBaseMaxBytes: 8 << 20,
 	}
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, []byte{lastInFile(start[0]) + 1}, nil
+		return pebble.SpanPolicy{}, endOfFile(start), nil
 	}
 	// Dropped contents keep their space until their deletions reach the last level, so the levels above it are kept small.
 	options.Experimental.LevelMultiplier = 100

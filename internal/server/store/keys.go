@@ -158,6 +158,19 @@ func parseObject(name string, value []byte) (o Object, err error) {
 // changes reports whether a row is of a kind that later entries overwrite.
 func changes(key []byte) bool { return key[0] == objectRow || key[0] == valueRow }
 
+// firstOpener is the least key of an opener's row.
+var firstOpener = namedKey(objectRow, "\xff")
+
+// endOfFile returns the least key that shares no file with one. Openers outnumber the objects and seldom change,
+// so they lie apart, where no compaction of the heads rewrites them.
+func endOfFile(key []byte) []byte {
+	last := lastInFile(key[0])
+	if last == objectRow && bytes.Compare(key, firstOpener) < 0 {
+		return firstOpener
+	}
+	return []byte{last + 1}
+}
+
 // lastInFile returns the last kind of row that may share a file with one kind. Those whose keys only rise, and that are many,
 // have files of their own, which move down Pebble's levels without being rewritten. The others share, since each file costs an fsync.
 func lastInFile(kind byte) byte {

@@ -37,12 +37,20 @@ func (p *Pins) with(id SegmentID, f func(*segment)) bool {
 // PinIfDense pins a segment that is worth keeping. One written under a light load is mostly padding.
 func (p *Pins) PinIfDense(id SegmentID) (pinned bool) {
 	p.with(id, func(s *segment) {
-		dense := len(s.pinnedBy) > 0 || s.payload >= p.log.segmentSize/4 && s.payload >= s.used/4*3
+		dense := len(s.pinnedBy) > 0 || (s.payload >= p.log.segmentSize/4 || p.log.isFilling(s)) && s.payload >= s.used/4*3
 		if pinned = dense && !p.log.condemns(id); pinned {
 			p.pin(s)
 		}
 	})
 	return pinned
+}
+
+// isFilling reports whether a segment is the newest, and follows one that this process has filled, and that was worth keeping.
+// The load that did so is likely to fill this one too. If it doesn't, the segment becomes an evacuee. The caller holds the lock.
+func (l *Log) isFilling(s *segment) bool {
+	n := len(l.segments)
+	return n > 1 && s == l.segments[n-1] && s.used > 0 && len(l.segments[n-2].pinnedBy) > 0 &&
+		l.segments[n-2].id == SegmentID{s.id.Incarnation, s.id.Number - 1} && l.segments[n-2].payload >= l.segmentSize/4*3
 }
 
 // Pin pins a segment that the store points into, and reports whether it exists.
