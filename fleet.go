@@ -1,6 +1,7 @@
 package ledgerlock
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/listing"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -24,7 +26,17 @@ type FleetQuery struct {
 	Patience time.Duration
 	// Progress, if set, is called about ten times a second.
 	Progress func(stage string, done, total int)
+	// Memory, if set, lets a later call with the same one read only what has changed. The appliances then also have their ID and Since.
+	Memory *FleetMemory
+	// Rate is the most appliances whose reports are read in a second. 0 is no limit.
+	Rate float64
+	// Rollouts, if set, gets the latest under the Prefix, up to MaxRollouts, as from [Client.RecentRollouts], before any appliance.
+	Rollouts    func([]BegunRollout)
+	MaxRollouts int
 }
+
+// FleetMemory is what calls of [Client.FleetStatus] have read. The zero value is ready, and one call at a time may use it.
+type FleetMemory = fleet.Memory
 
 // Appliance is one agent that reports on an Object, or an object that has no such agent.
 //
@@ -32,6 +44,7 @@ type FleetQuery struct {
 // State is ApplianceCurrent, ApplianceBehind, ApplianceWaiting, ApplianceUnreported or ApplianceConfirming, or else RolloutFailed, RolloutHeld or RolloutScheduled.
 // It is RolloutUnknown if the report can't be read, if a loss leaves it in doubt, or if another name than the agent's wrote it,
 // which is then the ReportAuthor. Presence is ApplianceOnline, RolloutOff or RolloutUnknown.
+// Agent is the name that owns the report. ID is that of the wanted version, and Since is when that was committed, unless the appliance is current.
 // LastContact is zero if it is not known, and Detail then says why. An appliance is Cloned if it runs in two places at once.
 type Appliance = fleet.Appliance
 
@@ -62,7 +75,9 @@ func (c *Client) FleetStatus(ctx context.Context, q FleetQuery, each func(Applia
 	if q.Progress == nil {
 		q.Progress = func(string, int, int) {}
 	}
-	return c.fleet(q.Patience).Survey(ctx, fleet.Survey{Prefix: q.Prefix, Match: q.Match, Progress: q.Progress, Each: each})
+	return c.fleet(q.Patience).Survey(ctx, fleet.Survey{
+		Prefix: q.Prefix, Match: q.Match, Progress: q.Progress, Each: each, Memory: q.Memory, Rate: q.Rate, Rollouts: q.Rollouts, MaxRollouts: q.MaxRollouts,
+	})
 }
 
 // fleetClient gives package fleet its calls on single objects. The interface fleet.Client describes them.
@@ -118,6 +133,10 @@ func (f fleetClient) Ban(ctx context.Context, prefix string, id ID) error {
 }
 
 func (f fleetClient) Read(ctx context.Context, object string, version Version) ([]byte, error) {
+	if f.client.identity.Role == pki.Operator {
+		redacted, err := f.ReadAuthored(ctx, object, version)
+		return redacted.Contents, err
+	}
 	value, err := f.client.GetVersion(ctx, object, version)
 	return value.Contents, fleetReadError(err)
 }
@@ -144,11 +163,23 @@ func (f fleetClient) ReadAuthored(ctx context.Context, object string, version Ve
 		return fleet.Authored{}, fleetReadError(err)
 	}
 	value, err := k.firstValue(p, version)
+	if errors.Is(err, ErrDenied) {
+		value.Contents, err = redactedContents(p.sealed[0])
+	}
 	if err != nil {
 		return fleet.Authored{}, fleetReadError(err)
 	}
 	receipt := &p.receipts[0]
 	return fleet.Authored{Contents: value.Contents, Head: receipt.Head, Author: receipt.Author, Time: time.UnixMilli(receipt.TimeMillis).UTC()}, nil
+}
+
+// redactedContents returns what an operator has been sent in place of contents. That has no proof.
+// Contents of which it may see nothing are as good as dropped.
+func redactedContents(sealed *pb.Sealed) ([]byte, error) {
+	if string(sealed.Redacted) == proof.NothingShown {
+		return nil, ErrDropped
+	}
+	return bytes.Clone(sealed.Redacted), nil
 }
 
 func (f fleetClient) ReadPair(ctx context.Context, object string, first Version) fleet.Pair {
@@ -271,8 +302,12 @@ func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.A
 
 func (f fleetClient) Settle(object string, id ID) { f.client.intents.Settle(object, id) }
 
-// MarkerContents uses the object's secret, which its readers have even before it has a version. No change has the zero ID.
+// MarkerContents uses the object's secret, which its readers have even before it has a version.
+// An operator has none. Its node checks each marker, and gives a genuine one the zero digest.
 func (f fleetClient) MarkerContents(ctx context.Context, report, object string) ([]byte, error) {
+	if f.client.identity.Role == pki.Operator {
+		return proof.MarkerContents(object, Hash{}), nil
+	}
 	k, err := f.client.begin(ctx, object)
 	if err == nil && k.view.keys.Active == 0 {
 		err = k.prepare(ctx)
@@ -280,7 +315,7 @@ func (f fleetClient) MarkerContents(ctx context.Context, report, object string) 
 	if err != nil {
 		return nil, err
 	}
-	return fleet.MarkerContents(object, k.view.keys.Secret.Salt(object, ID{}).Digest([]byte(report))), nil
+	return k.view.keys.Secret.MarkerContents(report, object), nil
 }
 
 // answerOf adds the head that the call's last reply has given.

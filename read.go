@@ -252,6 +252,9 @@ func (k *call) value(p page, i int) (Value, error) {
 		return Value{}, fmt.Errorf("%w: it came without its contents", ErrBadProof)
 	}
 	receipt, sealed := &p.receipts[i], p.sealed[i]
+	if len(sealed.Redacted) > 0 {
+		return Value{}, fmt.Errorf("%w: %s may not read %q", ErrDenied, k.identity, k.object)
+	}
 	if len(sealed.Difference) > 0 {
 		return k.patch(receipt, sealed)
 	}
@@ -358,8 +361,8 @@ func (c *Client) list(ctx context.Context, prefix, after string, kinds *pb.List)
 
 // readable narrows a prefix to those under it that the profile may read. They rise, and none includes another.
 func (c *Client) readable(prefix string) (prefixes []string, err error) {
-	rights := c.rightsFor(pki.Identity.CanRead, prefix)
-	if rights.CanRead(prefix) {
+	rights := c.rightsFor(pki.Identity.CanSee, prefix)
+	if rights.CanSee(prefix) {
 		return []string{prefix}, nil
 	}
 	for _, p := range slices.Sorted(slices.Values(slices.Concat(rights.Read, rights.Write))) {

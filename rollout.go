@@ -329,7 +329,8 @@ var (
 	ErrPartial = fleet.ErrPartial
 )
 
-// BegunRollout is the ID and the Prefix of a rollout, its plan's Author and Message, and the ID that it Reverts if it is a revert.
+// BegunRollout is the ID and the Prefix of a rollout, its plan's Author, Message and Time, and the ID that it Reverts if it is a revert.
+// Its State is "planned", "unfinished", "stopped", "finished", "aborted", "reverted" or "unknown".
 type BegunRollout = fleet.Begun
 
 // RecentRollouts returns up to limit rollouts under a prefix, by when their plans were stored, newest first.

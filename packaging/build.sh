@@ -19,7 +19,7 @@ for arch in amd64 arm64; do
 	name=ledgerlock-linux-$arch
 	mkdir -p "$work/$name/completions"
 	GOOS=linux GOARCH=$arch build "$work/$name/ledgerlock"
-	cp packaging/{*.service,*.sysusers,alerts.yml,prometheus.yml} "$work/$name"
+	cp packaging/{*.service,*.sysusers,alerts.yml,fleet-alerts.yml,dashboard.json,prometheus.yml} "$work/$name"
 	packaging/anchor-unit.sh >"$work/$name/ledgerlock-anchor@.service"
 	for shell in bash zsh fish; do
 		"$work/native" completion $shell >"$work/$name/completions/ledgerlock.$shell"

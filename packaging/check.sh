@@ -6,7 +6,7 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 promtool check config prometheus.yml
-promtool test rules alerts_test.yml
+promtool test rules alerts_test.yml fleet-alerts_test.yml
 
 RELEASE=checked ./build.sh "$work"
 tar -C "$work" -xzf "$work/ledgerlock-linux-$(go env GOARCH).tar.gz" --strip-components=1
@@ -25,4 +25,4 @@ for unit in "$work"/*.service; do
 done
 
 # One host may run all of the units.
-[[ $(sed -n 's/^Environment=LEDGERLOCK_METRICS=//p' "$work"/*.service | sort -u | wc -l) == 3 ]]
+[[ $(sed -n 's/^Environment=LEDGERLOCK_METRICS=//p' "$work"/*.service | sort -u | wc -l) == 4 ]]

@@ -44,6 +44,7 @@ has its earlier contents again. With --json that is may_hold_change, and reverts
 
 With --json, the last line has the counts, and the others have these:
   object, report_object
+  agent, labels          the name that owns the report; with --select or --by, the labels
   wanted, applied        the head, and the last version that the agent applied or went back to, or 0
   state                  as above, with any error and rolled_back; with unknown, the error says why
   repaired               how its directory had been changed when the agent last put the head back
@@ -51,6 +52,7 @@ With --json, the last line has the counts, and the others have these:
   contact                online, off or unknown
   last_contact           when a node last heard from it, with its name and address; or contact_detail says why that is not known
   cloned, clones         whether two processes keep its report, or two Linux machines use its name, and where
+With --by, a line for each group comes before the last, with key, value and the counts.
 A clone shows within two heartbeats. A copy of a running machine's memory does not show.`
 
 	AuditFormat = `

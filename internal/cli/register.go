@@ -79,7 +79,7 @@ func (c *Invocation) NoteMachines() {
 
 // operatorCommands are all that an operator may run. The nodes refuse its other calls. This list also covers
 // the commands that would otherwise show part of an answer, from the little that nodes tell an operator.
-var operatorCommands = []string{"status", "page", "keys status", "shard list"}
+var operatorCommands = []string{"status", "page", "keys status", "shard list", "fleet status", "fleet metrics", "rollouts list", "rollouts show", "rollouts abort"}
 
 func checkOperator(cmd *cobra.Command, p *ledgerlock.Profile) error {
 	_, path, _ := strings.Cut(cmd.CommandPath(), " ")

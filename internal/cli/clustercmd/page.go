@@ -17,7 +17,8 @@ func PageCommand() *cobra.Command {
 		Use:   "page",
 		Short: "Serve the read-only status page to this machine",
 		Long: `Serve the status page until interrupted: nodes, anchors, shards, the rotation's progress,
-rate and latency, and a look-up of IDs that closes none. It needs an admin's profile, or an operator's, which has no look-up.
+rate and latency, appliances, rollouts, and a look-up of IDs that closes none. It needs an admin's profile, or an
+operator's, which shows no files and no appliance's error.
 
 It listens only on loopback. The address that it prints holds a secret, which is new at each start.`,
 		Args: cli.Arguments(),

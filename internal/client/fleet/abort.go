@@ -45,6 +45,9 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 
 // deleteUnnamedPages deletes what runs have left that were killed while they planned. It keeps all if a lost root may have named them.
 func (f Fleet) deleteUnnamedPages(ctx context.Context, p *plan) {
+	if f.isOperator() {
+		return
+	}
 	if p.name != "" {
 		f.deleteDrafts(ctx, proof.PlanNamesOf(p.prefix, p.id), p.id, func(page string) bool { return !strings.HasPrefix(page, p.name) })
 	} else if closed, _ := f.hasMark(ctx, proof.PlanRoot(p.id), p.id); closed {
@@ -56,7 +59,7 @@ func (f Fleet) deleteUnnamedPages(ctx context.Context, p *plan) {
 // There is none if a shard is halted or has too many.
 func (f Fleet) openLost(ctx context.Context, id proof.ID, prefix string, toBan bool) (*plan, error) {
 	banned := false
-	if toBan && prefix != "" && f.Identity.CanWrite(prefix) {
+	if toBan && prefix != "" && f.Identity.CanClose(prefix) {
 		err := f.withIdleTimeout(ctx, func(ctx context.Context, _ func()) error { return f.Client.Ban(ctx, prefix, id) })
 		banned = err == nil
 		if fatal(err) != nil && !errors.Is(err, link.ErrInvalid) {
@@ -78,8 +81,8 @@ func (p *plan) noteLost() {
 
 // markAborted lets the runs know, so that they stop, and help to close the ID.
 func (f Fleet) markAborted(ctx context.Context, p *part) error {
-	if err := f.checkWrite(p.under); err != nil {
-		return err
+	if !f.Identity.CanClose(p.under) {
+		return f.checkWrite(p.under)
 	}
 	name, prefix := p.name, p.prefix
 	if p.broken != nil {

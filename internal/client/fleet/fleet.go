@@ -229,6 +229,9 @@ func (f Fleet) list(ctx context.Context, prefix string, each func(Head)) error {
 	})
 }
 
+// isOperator reports whether the profile has only redacted reports and plans, and no contents.
+func (f Fleet) isOperator() bool { return f.Identity.Role == pki.Operator }
+
 // checkWrite returns an error unless the profile may write every name that starts with a prefix.
 func (f Fleet) checkWrite(prefix string) error {
 	if !f.Identity.CanWrite(prefix) {

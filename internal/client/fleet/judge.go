@@ -204,6 +204,9 @@ func (j *judge) isRecorded(ctx context.Context, object string, a Answer, s *swee
 
 // hasDigest reports whether a commit's contents have a digest, as far as the cluster still has them.
 func (j *judge) hasDigest(ctx context.Context, object string, a Answer, digest proof.Hash, s *sweep) (bool, error) {
+	if j.isOperator() { // It has no more to go by than if the contents had been dropped.
+		return !a.Deletes, nil
+	}
 	if shared := j.shared.Load(); shared != nil && shared.digest == digest {
 		return a.Verdict.Matches(shared.contents), nil
 	}
@@ -232,6 +235,9 @@ func (j *judge) isRevertOf(ctx context.Context, undone proof.ID, object string, 
 	replaced, err := j.Client.Receipt(ctx, object, a.Version-1)
 	if err != nil || replaced.ID != undone {
 		return isGone(err), unlessGone(err)
+	}
+	if j.isOperator() {
+		return true, nil
 	}
 	earlier, err := j.Client.Read(ctx, object, a.Version-2)
 	if s.holds(earlier); errors.Is(err, ErrDeleted) {

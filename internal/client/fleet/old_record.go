@@ -187,7 +187,7 @@ func (f Fleet) openOld(ctx context.Context, id proof.ID, prefix string) (*plan, 
 func (f Fleet) readRecords(ctx context.Context, id proof.ID, prefix string, listed map[string]int) (*oldRollout, error) {
 	prefixes := slices.Collect(maps.Keys(listed))
 	for end := range prefix {
-		if f.Identity.CanRead(prefix[:end]) {
+		if f.Identity.CanSee(prefix[:end]) {
 			prefixes = append(prefixes, prefix[:end])
 		}
 	}

@@ -48,7 +48,9 @@ type header struct {
 	// Overwrite means that the plan has its hotfixes among its targets.
 	Overwrite bool   `json:"overwrite,omitzero"`
 	Message   string `json:"message,omitzero"`
-	Pages     int    `json:"pages"`
+	// Tracked means that the plan is from a release whose runs record how they end.
+	Tracked bool `json:"tracked,omitzero"`
+	Pages   int  `json:"pages"`
 }
 
 // entry is what a plan says about one object.

@@ -107,7 +107,7 @@ func (f Fleet) readHeader(ctx context.Context, id proof.ID) (*plan, error) {
 	if err = cmp.Or(err, problem); err != nil {
 		return nil, &brokenPlan{cause: err}
 	}
-	if !f.Identity.CanRead(prefix) {
+	if !f.Identity.CanSee(prefix) {
 		return nil, fmt.Errorf("%w: "+proof.OthersPlan, link.ErrDenied, f.Identity)
 	}
 	p := &plan{id: id, prefix: prefix, name: name}
@@ -139,6 +139,7 @@ func (f Fleet) storePlan(ctx context.Context, draft *plan) (*plan, error) {
 	if draft.Pages = len(draft.pages.packed); draft.Pages > maxPages {
 		return nil, fmt.Errorf("the plan would have %d pages, and the limit is %d", draft.Pages, maxPages)
 	}
+	draft.Tracked = true
 	all := append([][]byte{pack(draft.header)}, draft.pages.packed...)
 	err := f.sweep(widthFor(proof.MaxContents), nil).runPipelined(ctx, len(all), func(ctx context.Context, i int, done func(error)) {
 		f.Client.PutAt(ctx, name+strconv.Itoa(i), draft.id, 0, all[i], func(a Answer, err error) {

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -21,6 +23,9 @@ type Begun struct {
 	// Author and Message are the plan's.
 	Author  string `json:"author,omitzero"`
 	Message string `json:"message,omitzero"`
+	// Time is when the plan was stored, by the cluster's clock.
+	Time  time.Time `json:"time"`
+	State Phase     `json:"state"`
 }
 
 // candidate is the header of a plan, which may have no root, or else the first segment of an old record.
@@ -35,21 +40,45 @@ type candidate struct {
 // Recent returns up to limit rollouts under a prefix, newest first. It goes by when their plans were stored, since all IDs have one time
 // for some minutes after a loss or an upgrade.
 // An old one whose runs named several prefixes comes once for each that no other includes.
-func (f Fleet) Recent(ctx context.Context, prefix string, limit int) (recent []Begun, err error) {
-	var found []candidate
-	err = f.list(ctx, prefix, func(head Head) {
-		if !proof.IsRolloutRecord(head.Object) || head.Deleted {
-			return
-		}
-		if at, id, page, ok := proof.CutPlanPage(head.Object); ok && page == "0" {
-			found = append(found, candidate{Begun: Begun{ID: id, Prefix: at}, header: head.Object, first: head.Object})
-		} else if at, id, segment, ok := proof.CutOldSegment(head.Object); ok && segment == "0" {
-			found = append(found, candidate{Begun: Begun{ID: id, Prefix: at}, first: head.Object})
-		}
-	})
-	if err == nil {
-		err = f.date(ctx, found)
+func (f Fleet) Recent(ctx context.Context, prefix string, limit int) ([]Begun, error) {
+	var names planNames
+	if err := f.list(ctx, prefix, names.add); err != nil {
+		return nil, err
 	}
+	return f.recent(ctx, names, limit)
+}
+
+// planNames is what a listing shows of the rollouts. The zero value is ready.
+type planNames struct {
+	found []candidate
+	// waveRecords has the number of each plan's records of waves, by its name, and hasRun the IDs that have the record of a run.
+	waveRecords map[string]int
+	hasRun      map[proof.ID]bool
+}
+
+func (names *planNames) add(head Head) {
+	if !proof.IsRolloutRecord(head.Object) || head.Deleted || proof.IsReportMarker(head.Object) {
+		return
+	}
+	if names.hasRun == nil {
+		names.waveRecords, names.hasRun = map[string]int{}, map[proof.ID]bool{}
+	}
+	if at, id, page, ok := proof.CutPlanPage(head.Object); ok && page == "0" {
+		names.found = append(names.found, candidate{Begun: Begun{ID: id, Prefix: at}, header: head.Object, first: head.Object})
+	} else if ok && strings.HasPrefix(page, waveRecordMark) {
+		number, _ := strconv.Atoi(page[len(waveRecordMark):])
+		name := strings.TrimSuffix(head.Object, page)
+		names.waveRecords[name] = max(names.waveRecords[name], number+1)
+	} else if _, id, ok := proof.CutRunRecord(head.Object); ok {
+		names.hasRun[id] = true
+	} else if at, id, segment, ok := proof.CutOldSegment(head.Object); ok && segment == "0" {
+		names.found = append(names.found, candidate{Begun: Begun{ID: id, Prefix: at}, first: head.Object})
+	}
+}
+
+func (f Fleet) recent(ctx context.Context, names planNames, limit int) (recent []Begun, err error) {
+	found := names.found
+	err = f.date(ctx, found)
 	slices.SortFunc(found, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(b.stored, a.stored), bytes.Compare(b.ID[:], a.ID[:]), strings.Compare(a.Prefix, b.Prefix))
 	})
@@ -58,7 +87,7 @@ func (f Fleet) Recent(ctx context.Context, prefix string, limit int) (recent []B
 		found = found[len(batch):]
 		s, genuine := f.sweep(widthFor(proof.MaxContents), nil), make([]bool, len(batch))
 		err = s.run(ctx, len(batch), func(ctx context.Context, i int) (err error) {
-			genuine[i], err = f.describe(ctx, &batch[i], s)
+			genuine[i], err = f.describe(ctx, &batch[i], names, s)
 			return err
 		})
 		for i, c := range batch {
@@ -91,7 +120,8 @@ func (f Fleet) date(ctx context.Context, found []candidate) error {
 }
 
 // describe fills a candidate in, and reports whether it is a rollout.
-func (f Fleet) describe(ctx context.Context, c *candidate, s *sweep) (bool, error) {
+func (f Fleet) describe(ctx context.Context, c *candidate, names planNames, s *sweep) (bool, error) {
+	c.Time, c.State = time.UnixMilli(c.stored).UTC(), PhaseUnknown
 	if c.header == "" {
 		r := newRecord(c.Prefix, c.ID)
 		err := r.read(ctx, f.Client, func() bool { return r.change != change{} }, s.answered)
@@ -107,6 +137,8 @@ func (f Fleet) describe(ctx context.Context, c *candidate, s *sweep) (bool, erro
 		return false, err
 	}
 	c.Reverts, c.Message = p.Change.Reverts, p.Message
-	c.Author, err = f.author(ctx, c.ID)
+	if c.Author, err = f.author(ctx, c.ID); err == nil {
+		c.State, err = f.phaseOf(ctx, p, names)
+	}
 	return true, err
 }

@@ -1,12 +1,8 @@
 package fleet
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -25,7 +21,7 @@ import (
 const (
 	reportFormat = pb.ReportFormat
 	reportMark   = proof.ReportMark
-	keyBytes     = 8
+	keyBytes     = proof.MarkerKeyBytes
 	// MaxReportName leaves room for the rest of the marker's name.
 	MaxReportName = proof.MaxObjectName - len(reportMark) - 2*keyBytes
 	// maxOutcomes is how many versions a report remembers, so that a rollout's failures still show after its revert.
@@ -220,22 +216,7 @@ func encodeReport(object string, all []Outcome) []byte {
 }
 
 // ReportMarker names the object whose existence says that a report is about a configuration.
-func ReportMarker(report, object string) string { return report + reportMark + reportKey(object) }
-
-func reportKey(object string) string {
-	sum := sha256.Sum256([]byte(object))
-	return hex.EncodeToString(sum[:keyBytes])
-}
-
-// MarkerContents returns what a marker holds, given the digest that only a reader of the object can make.
-func MarkerContents(object string, digest proof.Hash) []byte {
-	return fmt.Appendf(nil, "%s\n%s", object, digest)
-}
-
-// markedObject returns the object that a marker's contents name.
-func markedObject(contents []byte) string {
-	return string(contents[:max(bytes.LastIndexByte(contents, '\n'), 0)])
-}
+func ReportMarker(report, object string) string { return proof.ReportMarker(report, object) }
 
 // cutMarker takes a marker's name apart.
 func cutMarker(name string) (report, key string, ok bool) { return strings.Cut(name, reportMark) }

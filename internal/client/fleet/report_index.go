@@ -53,7 +53,7 @@ func (index reportIndex) search(about uint64, name string) (place int, found boo
 
 // listedReport is a report whose marker a listing has shown.
 type listedReport struct {
-	about uint64 // This is the reportKey of the object, as a number.
+	about uint64 // This is the end of the marker's name, as a number.
 	name  string
 	reportHeads
 	// read is what a tally has last read there. Most readings are alike, so a million take little room.

@@ -34,6 +34,9 @@ type revert struct {
 	chosen  []bool // This is set if the object may have to be reverted.
 	steps   []step
 	unknown map[string]error // These are keyed by the object.
+
+	// These say whether any object has been left without a verdict, and whether any may still hold the change.
+	undecided, leftChange bool
 }
 
 // step is the version that is to be undone on one object, and that object's head when the rollout was aborted.
@@ -87,6 +90,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 		return report, err
 	}
 	err = r.store(ctx) // There may be room for the plan by now.
+	r.markPhases(ctx)
 	report.Unstored = r.plan.name == "" && !r.plan.aborted
 	if err = cmp.Or(err, r.undone.partial); err == nil && r.undone.lost {
 		err = errCreationsUnknown
@@ -189,9 +193,11 @@ func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) er
 	each := func(s Status) {
 		if s.State == borrowed {
 			report.Others = append(report.Others, s.Object)
-		} else {
-			collect(s)
+			return
 		}
+		r.undecided = r.undecided || s.State == Unknown
+		r.leftChange = r.leftChange || s.MayHoldChange || !slices.Contains([]State{Reverted, Moved, outside}, s.State)
+		collect(s)
 	}
 	defer func() { slices.Sort(report.Others) }()
 	paced := pacing{rate, func(ctx context.Context, i int, e entry) bool { return r.mayCommit(ctx, e.Object, steps[i]) }}

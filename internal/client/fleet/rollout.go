@@ -92,6 +92,9 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 		_ = r.aborts.look(ctx) // This only explains the closures, so an error changes nothing.
 	}
 	r.counts.Aborted = r.aborts.aborted.Load()
+	if stopped == nil && !r.DryRun && !r.PlanOnly && r.counts.Unknown == 0 && !r.counts.Aborted && r.takesAll() {
+		r.markPhase(ctx, r.plan, PhaseFinished)
+	}
 	if stopped != nil && !r.sent && !errors.Is(stopped, errStopped) {
 		return r.counts, stopped
 	}

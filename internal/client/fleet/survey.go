@@ -3,9 +3,11 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -34,6 +36,9 @@ type Appliance struct {
 	Error        string        `json:"error,omitzero"`
 	Repaired     string        `json:"repaired,omitzero"`
 	Cloned       bool          `json:"cloned"`
+	Agent        string        `json:"agent,omitzero"`
+	ID           proof.ID      `json:"-"`
+	Since        time.Time     `json:"-"`
 	Contact
 }
 
@@ -42,6 +47,10 @@ type Survey struct {
 	Prefix, Match string
 	Progress      func(stage string, done, total int)
 	Each          func(Appliance)
+	Memory        *Memory
+	Rate          float64
+	Rollouts      func([]Begun)
+	MaxRollouts   int
 }
 
 // wanted is an object's head. A million of them are held at once, so it has only as much of the hash as nobody can guess.
@@ -68,13 +77,14 @@ type sighted struct {
 	report *listedReport
 }
 
-// Survey passes on the appliances in the order of their objects. It lists once, and then reads each report.
+// Survey passes on the appliances in the order of their objects. It lists once, and then reads each report that its memory lacks.
 func (f Fleet) Survey(ctx context.Context, q Survey) error {
 	if err := cmp.Or(checkPrefix(q.Prefix), checkMatch(q.Match)); err != nil {
 		return err
 	}
 	var heads [][]wanted
 	var existing []uint64 // This has the aboutOf of every object that has a version.
+	var plans planNames
 	total := 0
 	listed, err := f.listReports(ctx, reportIndex{}, func(h Head) {
 		existing = append(existing, aboutOf(h.Object))
@@ -86,7 +96,17 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 			q.Progress("listing", total, 0)
 		}
 		heads[len(heads)-1], total = append(heads[len(heads)-1], wanted{h.Object, h.Version, shortHash(h.Hash[:]), h.Damaged}), total+1
-	}, nil)
+	}, func(h Head) {
+		if q.Rollouts != nil && strings.HasPrefix(h.Object, q.Prefix) {
+			plans.add(h)
+		}
+	})
+	if err == nil && q.Rollouts != nil {
+		var recent []Begun
+		if recent, err = f.recent(ctx, plans, q.MaxRollouts); err == nil {
+			q.Rollouts(recent)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -94,9 +114,12 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 	heads, total = mergeHeads(heads, awaited), total+len(awaited)
 	nodes, afterLoss, before := &inquiry{Fleet: f}, f.Client.MayHaveLost(), 0
 	for i := 0; i < len(heads) && err == nil; i++ {
-		err = nodes.describeAll(ctx, heads[i], listed, afterLoss, func(done int) { q.Progress("reading reports", min(before+done, total), total) }, q.Each)
+		err = nodes.describeAll(ctx, q, heads[i], listed, afterLoss, func(done int) { q.Progress("reading reports", min(before+done, total), total) })
 		before += len(heads[i])
 		heads[i] = nil
+	}
+	if err == nil {
+		q.Memory.forgetUnused()
 	}
 	return err
 }
@@ -123,8 +146,8 @@ func (f Fleet) findAwaited(ctx context.Context, q Survey, listed reportIndex, ex
 	err := s.run(ctx, len(unmatched), func(ctx context.Context, i int) error {
 		r := unmatched[i]
 		marker, err := f.readIfKept(ctx, r.markerName(), r.marker, s)
-		object := markedObject(marker.Contents)
-		if aboutOf(object) == r.about && proof.CheckObject(object) == nil && q.covers(object) && f.Identity.CanRead(object) {
+		object := proof.MarkedObject(marker.Contents)
+		if aboutOf(object) == r.about && proof.CheckObject(object) == nil && q.covers(object) && f.Identity.CanSee(object) {
 			objects[i] = object
 		}
 		return fatal(err)
@@ -157,7 +180,7 @@ func withoutVersions(objects []string) (heads []wanted) {
 }
 
 // describeAll reads the reports on some objects, and meanwhile asks the nodes about their agents.
-func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed reportIndex, afterLoss bool, tick func(done int), each func(Appliance)) error {
+func (q *inquiry) describeAll(ctx context.Context, survey Survey, heads []wanted, listed reportIndex, afterLoss bool, tick func(done int)) error {
 	var agents []sighted
 	var markers []string
 	for i := range heads {
@@ -170,13 +193,7 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 	var unasked error
 	asking := host.NewGroup(q.Runtime)
 	asking.Go(func() { contacts, unasked = q.contacts(ctx, markers) })
-	rows, s := make([]Appliance, len(agents)), q.contentsSweep(tick)
-	err := s.run(ctx, len(agents), func(ctx context.Context, i int) (err error) {
-		if rows[i], err = q.describeAgent(ctx, agents[i], s); err != nil {
-			rows[i].State, rows[i].Error = Unknown, err.Error()
-		}
-		return fatal(err)
-	})
+	rows, err := q.describeAgents(ctx, survey, agents, tick)
 	if asking.Wait(); err != nil || unasked != nil {
 		return cmp.Or(err, unasked)
 	}
@@ -194,14 +211,53 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 				if row.owesReport && (row.State == Current || row.State == Held || row.State == Scheduled) {
 					row.State, row.Error = Unknown, "its agent has news that it can't commit to its report, as over a quota"
 				}
-				each(head.qualify(row))
+				survey.Each(head.qualify(row))
 			}
 		}
 		if !found && head.version > 0 {
-			each(head.qualify(Appliance{Object: head.object, State: Unreported, Wanted: head.version, Contact: Contact{Presence: Unknown, Detail: "no agent reports on it"}}))
+			survey.Each(head.qualify(Appliance{Object: head.object, State: Unreported, Wanted: head.version, Contact: Contact{Presence: Unknown, Detail: "no agent reports on it"}}))
 		}
 	}
 	return nil
+}
+
+// describeAgents returns a row for each, from the survey's memory if that has it.
+func (f Fleet) describeAgents(ctx context.Context, q Survey, agents []sighted, tick func(done int)) ([]Appliance, error) {
+	rows, s := make([]Appliance, len(agents)), f.contentsSweep(tick)
+	var unread []int
+	for i, agent := range agents {
+		if !q.Memory.recall(agent, &rows[i]) {
+			unread = append(unread, i)
+		}
+	}
+	s.rate = q.Rate
+	err := s.run(ctx, len(unread), func(ctx context.Context, n int) error {
+		agent, row := agents[unread[n]], &rows[unread[n]]
+		err := f.describeAgent(ctx, agent, row, s)
+		if err == nil && q.Memory != nil {
+			err = f.addOrigin(ctx, row)
+		}
+		if err != nil {
+			row.State, row.Error = Unknown, err.Error()
+		} else {
+			q.Memory.keep(agent, *row)
+		}
+		return fatal(err)
+	})
+	return rows, err
+}
+
+// addOrigin reads the ID and the time of the version that an appliance should have. One that is current has given the ID itself.
+func (f Fleet) addOrigin(ctx context.Context, row *Appliance) error {
+	if row.State == Current || row.State == "" || row.Wanted == 0 {
+		return nil
+	}
+	receipt, err := f.Client.Receipt(ctx, row.Object, row.Wanted)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) { // The next listing has another head.
+		return nil
+	}
+	row.ID, row.Since = receipt.ID, time.UnixMilli(receipt.TimeMillis)
+	return err
 }
 
 // mayRunLost is the error of an appliance that has applied the head, and perhaps a later version too.
@@ -244,21 +300,25 @@ func (o Outcome) mayBeInstalled() bool {
 }
 
 // describeAgent leaves the State empty if there is no such agent, as when the report's marker is not from a reader of the object.
-func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appliance, error) {
-	agent, row := reportOn{s.report.name, s.object}, Appliance{Object: s.object, Wanted: s.version, ReportObject: s.report.name}
-	owner, genuine, err := f.readMarker(ctx, agent, s.report.marker, sweep)
-	if !genuine || err != nil {
-		return row, err
+// It reads the marker unless the row has its Agent already.
+func (f Fleet) describeAgent(ctx context.Context, s sighted, row *Appliance, sweep *sweep) error {
+	agent := reportOn{s.report.name, s.object}
+	if row.Agent == "" {
+		owner, genuine, err := f.readMarker(ctx, agent, s.report.marker, sweep)
+		if !genuine || err != nil {
+			return err
+		}
+		row.Agent = owner
 	}
 	report, err := f.readIfKept(ctx, agent.report, s.report.version, sweep)
 	if err != nil {
-		return row, err
+		return err
 	}
 	outcomes := ParseReport(report.Contents, s.object)
-	if len(outcomes) > 0 && report.Author != owner {
+	if len(outcomes) > 0 && report.Author != row.Agent {
 		row.State, row.ReportAuthor = Unknown, report.Author
-		row.Error = fmt.Sprintf("its report was written by %s, and not by its agent, %s", report.Author, owner)
-		return row, nil
+		row.Error = fmt.Sprintf("its report was written by %s, and not by its agent, %s", report.Author, row.Agent)
+		return nil
 	}
 	onHead := slices.IndexFunc(outcomes, func(o Outcome) bool { return shortHash(o.Hash[:]) == s.hash })
 	if len(outcomes) > 0 && outcomes[0].Version > s.version {
@@ -268,7 +328,7 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 		}
 	}
 	if err != nil {
-		return row, err
+		return err
 	}
 	switch row.Applied = LastApplied(outcomes); {
 	case s.version == 0 && s.report.version == 0:
@@ -287,11 +347,11 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 	case outcomes[onHead].Status == Applied && (outcomes[0].KeepsLost || slices.ContainsFunc(outcomes[:onHead], Outcome.mayBeInstalled)):
 		row.State, row.Error = Unknown, mayRunLost
 	case outcomes[onHead].Status == Applied:
-		row.State, row.Repaired = Current, Clip(outcomes[onHead].Repaired)
+		row.State, row.Repaired, row.ID = Current, Clip(outcomes[onHead].Repaired), outcomes[onHead].ID
 	case slices.Contains([]State{Failed, Held, Scheduled, Confirming}, outcomes[onHead].Status):
 		row.State, row.RolledBack, row.Error = outcomes[onHead].Status, outcomes[onHead].RolledBack, Clip(outcomes[onHead].Error)
 	default:
 		row.State, row.Error = Unknown, "this release does not know the status in the report"
 	}
-	return row, nil
+	return nil
 }

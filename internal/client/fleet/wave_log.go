@@ -82,6 +82,8 @@ type waveRecord struct {
 	Objects []nameKey `json:"objects,omitzero"`
 	// Watched means that the wave has been watched for its time, and has passed.
 	Watched bool `json:"watched,omitzero"`
+	// Stopped means that a run has stopped at the gate. That holds until the next record. No run goes by it.
+	Stopped bool `json:"stopped,omitzero"`
 	// Agents has the markers of those whose absence differs from what earlier records say.
 	Agents map[nameKey]absentee `json:"agents,omitzero"`
 }
@@ -96,6 +98,7 @@ type waveLog struct {
 
 	// open is the first wave that has not passed. All runs add their objects to it.
 	open     int
+	stopped  bool // The last record says so.
 	waveOf   map[nameKey]int32
 	watched  map[int]bool
 	absences map[nameKey]absentee
@@ -146,7 +149,7 @@ func (l *waveLog) pass(ctx context.Context, judged []commit) (passed bool, err e
 }
 
 func (l *waveLog) apply(r waveRecord) {
-	l.open = max(l.open, r.Wave)
+	l.open, l.stopped = max(l.open, r.Wave), r.Stopped
 	for _, object := range r.Objects {
 		l.waveOf[object] = int32(r.Wave)
 	}
@@ -229,8 +232,8 @@ func (l *waveLog) add(ctx context.Context, observe func() (waveRecord, error)) e
 // store creates as many records as one takes. It reports false if another run has taken one of their numbers.
 func (l *waveLog) store(ctx context.Context, r waveRecord) (bool, error) {
 	agents := slices.SortedFunc(maps.Keys(r.Agents), compareKeys)
-	for len(r.Objects)+len(agents) > 0 || r.Watched || r.Wave > l.open {
-		part := waveRecord{host.Random(), r.Wave, r.Objects[:min(len(r.Objects), maxKeys)], r.Watched, map[nameKey]absentee{}}
+	for len(r.Objects)+len(agents) > 0 || r.Watched || r.Wave > l.open || r.Stopped && !l.stopped {
+		part := waveRecord{host.Random(), r.Wave, r.Objects[:min(len(r.Objects), maxKeys)], r.Watched, r.Stopped, map[nameKey]absentee{}}
 		for _, agent := range agents[:min(len(agents), maxKeys)] {
 			part.Agents[agent] = r.Agents[agent]
 		}

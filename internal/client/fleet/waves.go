@@ -98,6 +98,9 @@ func (r *run) commitInWaves(ctx context.Context) error {
 	if err != nil && r.counts.Stopped == "" {
 		r.counts.Stopped = StopUnfinished
 	}
+	if err != nil && r.counts.Stopped != StopUnfinished {
+		_ = log.add(ctx, func() (waveRecord, error) { return waveRecord{Stopped: true}, nil }) // Only lists of rollouts show this.
+	}
 	for s := range w.statuses {
 		r.Reported(s)
 	}

@@ -1,7 +1,9 @@
 package page
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/url"
 	"slices"
@@ -27,6 +29,7 @@ type fleetView struct {
 	Chosen  fleetChoice
 	Problem string
 	Counts  map[fleet.State]int // This is nil until they have been counted.
+	Doubted int                 // This counts the agents whose state or contact is unknown.
 	Rows    rows[ledgerlock.Appliance]
 	At      time.Time
 }
@@ -42,9 +45,12 @@ func (c fleetChoice) count(ctx context.Context, cluster Cluster, last fleetView)
 	v := fleetView{Counts: map[fleet.State]int{}, At: time.Now()}
 	var byTrouble [4][]ledgerlock.Appliance
 	err := cluster.FleetStatus(ctx, ledgerlock.FleetQuery{Prefix: c.Prefix, Patience: callTimeout}, func(a ledgerlock.Appliance) {
-		labels := fleet.LabelsOf(a)
+		labels := fleet.WordsOf(a)
 		for _, label := range labels {
 			v.Counts[label]++
+		}
+		if a.State == fleet.Unknown || a.ReportObject != "" && a.Presence == fleet.Unknown {
+			v.Doubted++
 		}
 		if v.Rows.Total++; c.Only != "" && !slices.Contains(labels, c.Only) {
 			return
@@ -57,6 +63,45 @@ func (c fleetChoice) count(ctx context.Context, cluster Cluster, last fleetView)
 	shown := slices.Concat(byTrouble[3], byTrouble[2], byTrouble[1], byTrouble[0])
 	v.Rows.Shown, v.Problem = shown[:min(len(shown), maxRows)], problemOf(err)
 	return v, err == nil && maps.Equal(v.Counts, last.Counts)
+}
+
+// coverFleet adds the whole fleet to the headline, which says Healthy only once every appliance has been counted, and none is in trouble.
+func (v *view) coverFleet(whole fleetView) {
+	class, news := whole.headline()
+	switch {
+	case news == "" || v.Status == nil || v.Error != nil:
+		return
+	case v.Class == "good":
+		v.Headline = "Serving"
+	}
+	v.Headline += "; " + news
+	if troubleOf[class] > troubleOf[v.Class] {
+		v.Class = class
+	}
+}
+
+// headline says nothing if all is well.
+func (v fleetView) headline() (class, news string) {
+	if v.At.IsZero() {
+		return "busy", "counting the appliances"
+	} else if v.Problem != "" {
+		return "warn", "the appliances can't be counted"
+	}
+	var parts []string
+	for _, word := range []fleet.State{fleet.Failed, fleet.Cloned, fleet.Off, fleet.Unknown, fleet.Behind} {
+		n := v.Counts[word]
+		if word == fleet.Unknown {
+			n = v.Doubted
+		}
+		if n > 0 {
+			parts = append(parts, fmt.Sprint(n, " ", word))
+			class = cmp.Or(class, strings.Replace(labelClasses[word], "idle", "warn", 1))
+		}
+	}
+	if parts == nil {
+		return "", ""
+	}
+	return class, "appliances: " + strings.Join(parts, ", ")
 }
 
 // rankOf puts an object without an agent last, since it may be no appliance's.
@@ -81,7 +126,7 @@ type labelCount struct {
 
 // Labels leaves out those that no appliance has.
 func (v fleetView) Labels() (counts []labelCount) {
-	for _, label := range slices.Concat(fleet.StateLabels, fleet.ContactLabels) {
+	for _, label := range slices.Concat(fleet.StateWords, fleet.ContactWords) {
 		if n := v.Counts[label]; n > 0 {
 			counts = append(counts, labelCount{label, strings.ReplaceAll(string(label), "_", " "), n})
 		}

@@ -108,6 +108,11 @@ func (p *page) show(w http.ResponseWriter, r *http.Request) {
 	rollout, appliances := choiceOf(query), fleetChoiceOf(query)
 	v.Rollout, v.Fleet = p.rollouts.refresh(p.cluster, rollout), p.fleets.refresh(p.cluster, appliances)
 	v.Rollout.Chosen, v.Fleet.Chosen = rollout, appliances
+	whole := v.Fleet
+	if appliances.Prefix != "" {
+		whole = p.fleets.refresh(p.cluster, fleetChoice{})
+	}
+	v.coverFleet(whole)
 	if query.Has("id") {
 		v.Lookup = lookUp(r.Context(), p.cluster, query)
 	}

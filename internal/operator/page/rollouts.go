@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
 const (
@@ -77,6 +78,13 @@ func (v *rolloutView) add(o ledgerlock.RolloutStatus) {
 	}
 }
 
+var phaseClasses = map[fleet.Phase]string{
+	fleet.PhaseFinished: "good", fleet.PhaseUnfinished: "busy", fleet.PhaseStopped: "bad", fleet.PhaseAborted: "warn",
+}
+
+// Class returns the tone of a rollout's state.
+func (rolloutView) Class(phase fleet.Phase) string { return cmp.Or(phaseClasses[phase], "idle") }
+
 // share is one part of a rollout's bar. Start and Width are percentages.
 type share struct {
 	Name, Class  string
@@ -100,3 +108,6 @@ func (v rolloutView) Shares() (shares []share) {
 	}
 	return shares
 }
+
+// IsRevert reports whether a rollout undoes another.
+func (rolloutView) IsRevert(r ledgerlock.BegunRollout) bool { return r.Reverts != ledgerlock.ID{} }

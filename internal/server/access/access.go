@@ -1,6 +1,6 @@
 // Package access decides who makes a call, and whether they may. It knows nothing of connections.
 //
-// A call must be permitted by its sender's certificate (rights.go, plans.go), pass the revocations (revoked.go, tickets.go), and fit its
+// A call must be permitted by its sender's certificate (rights.go, plans.go, operators.go), pass the revocations (revoked.go, tickets.go), and fit its
 // name's share of the node (shares.go). Only then does it get a Caller. Only admins learn what has halted a shard (alarm.go).
 // Names that the register lacks are recorded as they appear (connected.go).
 //
@@ -9,6 +9,7 @@ package access
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -152,6 +153,9 @@ func (s *Sender) distrust(request *pb.Request) {
 	if own := request.OwnAcknowledgement; own != nil && own.Restore == s.guard.Map().RestoreTag() {
 		request.Told = max(request.Told, own.Epoch)
 	}
+	if s.Who.Role == pki.Operator { // It has committed nothing that a loss could take, and must see the fleet most of all after one.
+		request.Told = math.MaxUint32
+	}
 }
 
 // Finish gives back what a call held of its name's share, and returns the reply that its sender may see.
@@ -161,6 +165,7 @@ func (c *Caller) Finish(request *pb.Request, reply *pb.Reply) *pb.Reply {
 		return reply
 	}
 	s.guard.shares.give(&s.Who, c.share)
+	s.hideSecrets(reply)
 	return s.hideRoot(request, reply)
 }
 

@@ -53,13 +53,13 @@ func (s *Sender) checkPlan(request *pb.Request) *pb.Reply {
 }
 
 // lacksRightToPlan reports whether a client without that right would decide an ID's root, or hold its writers up.
-// It is refused at a plan's first page already, so that it leaves none behind.
+// It is refused at a plan's first page already, so that it leaves none behind. An operator can only close the root, as an abort does.
 func (s *Sender) lacksRightToPlan(request *pb.Request) bool {
 	_, isRoot := proof.IsPlanRoot(request.Object)
 	_, _, _, isPage := proof.CutPlanPage(request.Object)
 	t := request.GetCommit()
 	plans := isRoot && (t != nil || request.GetResolve() != nil || request.TurnToken != 0) || isPage && t != nil && !seal.IsDeletion(t)
-	return plans && !s.Who.CanPlan() && s.guard.Map().LevelInUse() >= pb.Level4
+	return plans && !s.Who.CanPlan() && s.Who.Role != pki.Operator && s.guard.Map().LevelInUse() >= pb.Level4
 }
 
 // checkPlanWrite lets a root have one version, under its own ID, whoever asks. It also refuses the old form of

@@ -55,6 +55,9 @@ func requireRole(who *pki.Identity, roles ...pki.Role) *pb.Reply {
 }
 
 func permitRead(who *pki.Identity, request *pb.Request) *pb.Reply {
+	if who.Role == pki.Operator {
+		return permitOperator(who, request)
+	}
 	if request.TurnToken != 0 { // A turn holds up the object's writers.
 		return permitWrite(who, request)
 	}
@@ -65,6 +68,9 @@ func permitRead(who *pki.Identity, request *pb.Request) *pb.Reply {
 }
 
 func permitWrite(who *pki.Identity, request *pb.Request) *pb.Reply {
+	if who.Role == pki.Operator {
+		return permitOperator(who, request)
+	}
 	if !who.CanWrite(request.Object) && !mayUseRoot(who, request, true) && !maySetWaves(who, request) {
 		return refusal(pb.Reply_DENIED, "%s may not write %q", who, request.Object)
 	}
@@ -101,9 +107,9 @@ func permitList(who *pki.Identity, request *pb.Request) *pb.Reply {
 		return refusal(pb.Reply_INVALID, "a prefix has at most %d bytes", proof.MaxObjectName)
 	case list.GetFirst() > list.GetLast():
 		return refusal(pb.Reply_INVALID, "the range of hashes is empty")
-	case !who.CanRead(string(list.GetPrefix())):
+	case !who.CanSee(string(list.GetPrefix())):
 		return refusal(pb.Reply_DENIED, "%s may not list %q", who, list.GetPrefix())
-	case request.IsBan() && !who.CanWrite(string(list.Prefix)):
+	case request.IsBan() && !who.CanClose(string(list.Prefix)):
 		return refusal(pb.Reply_DENIED, "%s may not write all that starts with %q", who, list.Prefix)
 	}
 	return nil

@@ -72,7 +72,7 @@ func (s *Service) answer(who *pki.Identity, call *pb.ContactsCall) *pb.Reply {
 	if err != nil {
 		return &pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()}
 	}
-	if slices.ContainsFunc(markers, func(marker string) bool { return !who.CanRead(marker) }) {
+	if slices.ContainsFunc(markers, func(marker string) bool { return !who.CanSee(marker) }) {
 		return &pb.Reply{Status: pb.Reply_DENIED, Detail: who.String() + " may ask only about agents whose reports it may read"}
 	}
 	q := inquiry{Service: s, nodes: s.Map().Nodes, unanswered: slices.Clone(call.GetSkip())}

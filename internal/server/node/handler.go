@@ -29,9 +29,12 @@ func (h *handler) Handle(conn *frontend.Conn, c *call.Call) {
 	if c.Origin == call.Client {
 		h.resume.AskForProofs(from)
 	}
-	if k.here != nil {
+	switch {
+	case k.here != nil:
 		k.here(h, from, c)
-	} else {
+	case from.NeedsRedaction(c.Request):
+		h.redactor.Serve(c)
+	default:
 		h.router.Route(c, &h.batch)
 	}
 }

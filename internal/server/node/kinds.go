@@ -61,7 +61,7 @@ var kinds = map[reflect.Type]kind{
 	of[pb.Request_Ticket]():      {service, access.Only(pki.Client), access.Small, (*handler).giveTicket, nil},
 	of[pb.Request_Acknowledge](): {service, access.ToAcknowledge, access.Large, (*handler).acknowledge, nil},
 	// Package contact checks the right to each marker, away from the event loop.
-	of[pb.Request_Contacts](): {service, access.Only(pki.Admin, pki.Client), pb.MaxContactsCall, (*handler).inquire, nil},
+	of[pb.Request_Contacts](): {service, access.Only(pki.Admin, pki.Client, pki.Operator), pb.MaxContactsCall, (*handler).inquire, nil},
 	of[pb.Request_Labels]():   {service, access.ToReadLabels, access.Large, (*handler).serveLabels, nil},
 
 	of[pb.Request_ClusterStatus](): {inspection, access.Only(pki.Admin, pki.Operator), access.Small, (*handler).clusterStatus, nil},

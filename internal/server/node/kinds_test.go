@@ -64,8 +64,8 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 	const all = "srwamnfvo"
 	allowed := map[string]string{
 		"ping": all, "unwatch": all, "show_proof": all,
-		"prepare": "rwamn", "read": "rwamn", "lookup": "rwamn", "evidence": "rwamn", "watch": "rwamn", "list": "amn",
-		"commit": "wamn", "open": "wamn", "resolve": "wamn", "acknowledge": "srwamf", "contacts": "srwamf", "ticket": "srwf",
+		"prepare": "rwamn", "read": "rwamno", "lookup": "rwamno", "evidence": "rwamno", "watch": "rwamn", "list": "amno",
+		"commit": "wamn", "open": "wamn", "resolve": "wamno", "acknowledge": "srwamf", "contacts": "srwamfo", "ticket": "srwf",
 		"cluster_status": "amo", "read_records": "amnv", "read_control": "amv",
 		"rotate_keys": "am", "use_root": "am", "access": "am", "resume": "am", "change_map": "am",
 		"follow": "n", "node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",

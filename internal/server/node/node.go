@@ -25,6 +25,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/issuer"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/notice"
+	"github.com/ledgerlock/ledgerlock/internal/server/redact"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/resume"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
@@ -111,6 +112,7 @@ type node struct {
 	watches  *watch.Hub
 	agents   *contact.Book
 	contacts *contact.Service
+	redactor *redact.Service
 	cluster  *cluster.Cluster
 	time     *cluster.Timekeeper
 	admin    *adminapi.API
@@ -249,6 +251,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.watches, n.names = watch.NewHub(env, n.router), notice.New(env, n.router.Ask)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
 	n.agents, n.contacts = contact.NewBook(env, n.clients.Named), contact.NewService(env, n.cluster.SightingsAt)
+	n.redactor = redact.New(env, n.router.Ask)
 	n.clients.TellNode = func(node uint32, call *pb.SightingsCall) { n.cluster.SightingsAt(node, call) }
 	n.admin = adminapi.New(env, n.cluster, c.Credentials, c.RootKeys, n.log.AccessNumber)
 	n.issuer = issuer.New(issuer.Config{

@@ -23,6 +23,12 @@ func (id Identity) CanFollow(prefix string) bool {
 	return id.CanRead(prefix) || id.Role == Client && covers(id.Follow, prefix)
 }
 
+// CanSee reports whether the holder may learn an object's name, heads and verdicts, and what agents report on it.
+func (id Identity) CanSee(object string) bool { return id.Role == Operator || id.CanRead(object) }
+
+// CanClose reports whether the holder may close an ID on an object, as an abort does.
+func (id Identity) CanClose(object string) bool { return id.Role == Operator || id.CanWrite(object) }
+
 // CanPlan reports whether the holder may plan and abort rollouts. A writer of every object can close any ID anyway.
 func (id Identity) CanPlan() bool { return id.Rollouts || id.CanWrite("") }
 

@@ -59,6 +59,8 @@ type Fleet interface {
 	RingOf(object string) int
 	// Show returns the rollout's objects, in order.
 	Show() []ledgerlock.RolloutStatus
+	// Survey returns the appliances in order, as an operator sees them who remembers its earlier surveys.
+	Survey() []ledgerlock.Appliance
 }
 
 // Ring is the value of the label ring that an appliance is to have, if a Fleet has labels. The first and the last are in ring 0.
@@ -251,6 +253,20 @@ func (m *lives) checkShown() {
 			o.Report == ledgerlock.RolloutFailed && a.Fate != Fails,
 			o.Report == ledgerlock.RolloutOff && a.taken && a.takenAt < asked:
 			m.fail("appliance %d is shown as %s", i, o.Report)
+		}
+	}
+	m.checkSurveyed()
+}
+
+// checkSurveyed requires the same of what pages someone. A clone reports success in its original's place.
+func (m *lives) checkSurveyed() {
+	asked := m.Now()
+	for i, seen := range m.Survey() {
+		a := &m.appliances[i]
+		switch {
+		case seen.State == ledgerlock.ApplianceCurrent && !a.everCloned && a.wasHarmed(asked),
+			seen.State == ledgerlock.RolloutFailed && a.Fate != Fails:
+			m.fail("appliance %d is surveyed as %s", i, seen.State)
 		}
 	}
 }

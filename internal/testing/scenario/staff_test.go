@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -92,12 +91,13 @@ func TestRevocationClosesAnAdminsBackupConnection(t *testing.T) {
 	must.Equal(t, closed, true)
 }
 
-func TestOperatorGetsAStatusAndNothingElse(t *testing.T) {
+// operator_test.go has what it may see of the fleet.
+func TestAnOperatorGetsAStatusAndCanNeitherWriteNorAdminister(t *testing.T) {
 	c := newCluster(t, withGateway)
 	for _, request := range []*pb.Request{
-		readRequest(), resolveRequest(c.newID()), mapChange(), accessRequest(new(pb.AccessCall)),
+		{Object: object, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}, {Object: object, TurnToken: 1, Call: readRequest().Call}, mapChange(), accessRequest(new(pb.AccessCall)),
 		{Object: object, Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}}, {Object: object, Call: &pb.Request_Watch{Watch: new(pb.Watch)}},
-		{Call: &pb.Request_List{List: &pb.List{Last: math.MaxUint64}}}, {Call: &pb.Request_RotateKeys{RotateKeys: new(pb.RotateKeys)}},
+		{Call: &pb.Request_RotateKeys{RotateKeys: new(pb.RotateKeys)}},
 		{Call: &pb.Request_UseRoot{UseRoot: new(pb.UseRoot)}}, {Call: &pb.Request_Probe{Probe: new(pb.Probe)}},
 	} {
 		must.Equal(t, c.send(operatorID, c.a, request).wait().Status, pb.Reply_DENIED)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ type livingFleet struct {
 	lose   func() error
 	mend   func()
 	rings  map[string]int
+	olga   *client
+	memory ledgerlock.FleetMemory
 }
 
 // newLivingFleet gives a fleet that is to have a loss a second shard, which outlasts it.
@@ -33,7 +36,7 @@ func newLivingFleet(t *testing.T, random *rand.Rand, appliances int, withLoss bo
 		changes = append(changes, controlOnA, secondShardOnA(math.MaxUint64/8))
 	}
 	f := &livingFleet{fleetRig: &fleetRig{cluster: newCluster(t, changes...)}, random: random, mend: func() {}}
-	f.admin = f.operator()
+	f.admin, f.olga = f.operator(), f.onCall()
 	for i := range appliances {
 		f.admin.putTo(configOf(i), "old")
 	}
@@ -54,6 +57,13 @@ func (f *livingFleet) RingOf(object string) int {
 }
 
 func (f *livingFleet) Show() []ledgerlock.RolloutStatus { return f.show() }
+
+func (f *livingFleet) Survey() []ledgerlock.Appliance {
+	return get(f.olga, func(ctx context.Context) (all []ledgerlock.Appliance, err error) {
+		err = f.olga.FleetStatus(ctx, ledgerlock.FleetQuery{Match: "fleet/*/config", Memory: &f.memory}, func(a ledgerlock.Appliance) { all = append(all, a) })
+		return all, err
+	})
+}
 
 func (f *livingFleet) Start(spec ledgerlock.Rollout, appliances []int, ended func(ledgerlock.RolloutCounts, error)) func() {
 	f.only(appliances...)

@@ -21,7 +21,7 @@ var (
 	shared = under("shared", [][]string{{"blob", "compression", "host", "keycommand", "label", "pb", "pki"}, {"clock", "datagram", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
 	server = under("server", [][]string{
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "store/pebblefs", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"nodeenv"}, {"access"}, {"call"}, {"frontend"},
-		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"session"}, {"adminapi", "contact", "issuer", "resume", "route", "tickets", "turns"}, {"shard"}, {"hosting"}, {"node"},
+		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"session"}, {"adminapi", "contact", "issuer", "redact", "resume", "route", "tickets", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
 	client = append(under("client", [][]string{{"strictjson", "tpm", "turn"}, {"intent", "link", "profile"}, {"fleet", "listing", "records", "renewal"}, {"setup"}}), []string{adminLibrary}, []string{library})
 )

@@ -5,32 +5,32 @@ import (
 	"time"
 )
 
-// The labels that an appliance can have beside its State and Presence.
+// The words that an appliance can have beside its State and Presence.
 const (
 	RolledBack     State = "rolled_back"
 	ContactUnknown State = "contact_unknown"
 	Cloned         State = "cloned"
 )
 
-// StateLabels and ContactLabels are the words by which appliances are counted and chosen, in the order in which they are shown.
+// StateWords and ContactWords are the words by which appliances are counted and chosen, in the order in which they are shown.
 var (
-	StateLabels   = []State{Current, Behind, Failed, RolledBack, Held, Scheduled, Confirming, Waiting, Unreported, Unknown}
-	ContactLabels = []State{Online, Off, ContactUnknown, Cloned}
+	StateWords   = []State{Current, Behind, Failed, RolledBack, Held, Scheduled, Confirming, Waiting, Unreported, Unknown}
+	ContactWords = []State{Online, Off, ContactUnknown, Cloned}
 )
 
-// LabelsOf returns those that an appliance has.
-func LabelsOf(a Appliance) []State {
-	labels := []State{a.State, a.Presence}
+// WordsOf returns those that an appliance has.
+func WordsOf(a Appliance) []State {
+	words := []State{a.State, a.Presence}
 	if a.Presence == Unknown {
-		labels[1] = ContactUnknown
+		words[1] = ContactUnknown
 	}
 	if a.RolledBack {
-		labels = append(labels, RolledBack)
+		words = append(words, RolledBack)
 	}
 	if a.Cloned {
-		labels = append(labels, Cloned)
+		words = append(words, Cloned)
 	}
-	return labels
+	return words
 }
 
 // Ago says how long ago a contact was, in the largest unit of which there are at least two.

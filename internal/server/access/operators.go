@@ -1,0 +1,43 @@
+package access
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// An operator may see every object's name, receipts and verdicts, and close IDs, which is all that an abort does.
+// It has no key, and no contents but what package redact makes of reports and plans.
+
+// permitOperator is for the calls on an object.
+func permitOperator(who *pki.Identity, request *pb.Request) *pb.Reply {
+	looks := request.GetRead() != nil || request.GetLookup() != nil || request.GetEvidence() != nil
+	if !looks && request.GetResolve() == nil || request.TurnToken != 0 || request.GetRead().GetStandsFor() != nil {
+		return refusal(pb.Reply_DENIED, "%s may not read or write %q", who, request.Object)
+	}
+	return nil
+}
+
+// NeedsRedaction reports whether a call that has been admitted is an operator's read of contents.
+func (s *Sender) NeedsRedaction(request *pb.Request) bool {
+	return s.Who.Role == pki.Operator && request.GetRead().GetContents()
+}
+
+var noKey = make([]byte, seal.KeySize)
+
+// hideSecrets leaves no key and no sealed contents in a reply to an operator, whatever has made it.
+// It replaces what it hides, since other replies may share that.
+func (s *Sender) hideSecrets(reply *pb.Reply) {
+	if s.Who.Role != pki.Operator || reply == nil {
+		return
+	}
+	if k := reply.Keys; len(k.GetSecret())+len(k.GetActiveKey())+len(k.GetNextKey()) > 0 {
+		reply.Keys = &pb.Keys{Secret: noKey, Active: k.Active, ActiveKey: noKey, Next: k.Next, NextKey: noKey, TimeMs: k.TimeMs, PeriodMs: k.PeriodMs}
+	}
+	if sealed := reply.Contents; len(sealed) > 0 {
+		reply.Contents = make([]*pb.Sealed, len(sealed))
+		for i := range sealed {
+			reply.Contents[i] = &pb.Sealed{Redacted: sealed[i].Redacted}
+		}
+	}
+}
