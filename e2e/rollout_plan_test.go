@@ -44,7 +44,7 @@ func TestAPlanIsReviewedAndRunLater(t *testing.T) {
 	}
 	c.holds(state)
 	id := regexp.MustCompile(`--id (\S+)`).FindStringSubmatch(planned.stderr.String())[1]
-	sh.run(ok, "rollouts", "list").says(id + `  s/  by admin  "Use c"`)
+	sh.run(ok, "rollouts", "list").says(id+"  s/  20", `  by admin  "Use c"`)
 	sh.run(ok, "rollouts", "show", id, "--json").reports(map[string]any{"prefix": "s/", "pending": 5, "author": "admin", "message": "Use c"})
 
 	c.commitAll(map[string]string{"s/2": "hotfix", "s/6": "created later"})

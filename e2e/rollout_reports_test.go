@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -65,7 +66,8 @@ func TestWavesStopForAFailureAndAnyMachineCarriesThemOn(t *testing.T) {
 			})
 			c.admin().run(ok, append(show, "--list")...).
 				says(fmt.Sprintf("committed "+l.config+" applied\n", 1), fmt.Sprintf("committed "+l.config+` failed "the check failed`, 2), "3 applied, 1 failed")
-			if got, want := c.admin().run(ok, "rollouts", "list").stdout.String(), fmt.Sprintf("%s  %s  reverts %s  by admin\n%[3]s  %[2]s  by admin\n", back, l.prefix, id); got != want {
+			got := regexp.MustCompile(`\S+T\S+Z`).ReplaceAllString(c.admin().run(ok, "rollouts", "list").stdout.String(), "TIME")
+			if want := fmt.Sprintf("%s  %s  TIME  finished  reverts %s  by admin\n%[3]s  %[2]s  TIME  reverted  by admin\n", back, l.prefix, id); got != want {
 				t.Errorf("the list is %q, want %q", got, want)
 			}
 		})

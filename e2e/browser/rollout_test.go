@@ -49,7 +49,7 @@ func TestThePageFollowsARollout(t *testing.T) {
 	back := must.Get(r.client.NewID(ctx))
 	must.Get(r.client.RevertRollout(ctx, ledgerlock.RolloutQuery{ID: plan.ID, Prefix: prefix}, back, 0))
 	r.shows("#rollout", back.String(), "3 of 3 committed")
-	must.Get(chromedp.RunResponse(r.ctx, chromedp.Click(chromedp.CSS("#recent li:last-child a"))))
+	must.Get(chromedp.RunResponse(r.ctx, chromedp.Click(chromedp.CSS("#recent tbody tr:last-child a"))))
 	r.shows("#rollout", "aborted", "3 of 4 committed", "1 closed")
 
 	r.enter("[name=rollout]", must.Get(r.client.NewID(ctx)).String())

@@ -49,7 +49,7 @@ func listRolloutsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "list [PREFIX]",
 		Short: "Print the latest rollouts, newest first",
-		Long: `Print the ID, time, state, prefix, author and message of each of the latest rollouts.
+		Long: `Print the ID, prefix, time, state, author and message of each of the latest rollouts.
 
 The state is what has been recorded: planned (no run has begun), unfinished (a run is under way, was interrupted, or took
 only some objects), stopped (a wave did not pass), finished, aborted, reverted or unknown.`,
@@ -60,7 +60,7 @@ only some objects), stopped (a wave did not pass), finished, aborted, reverted o
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
 			recent, err := c.RecentRollouts(c.Ctx, strings.Join(args, ""), int(*limit))
 			for i := 0; err == nil && i < len(recent); i++ {
-				text := fmt.Sprintf("%s  %s  %-10s  %s", recent[i].ID, recent[i].Time.Format(time.RFC3339), recent[i].State, cli.Quote(recent[i].Prefix))
+				text := fmt.Sprintf("%s  %s  %s  %s", recent[i].ID, cli.Quote(recent[i].Prefix), recent[i].Time.Format(time.RFC3339), recent[i].State)
 				if reverts := recent[i].Reverts; reverts != (ledgerlock.ID{}) {
 					text += fmt.Sprint("  reverts ", reverts)
 				}

@@ -73,6 +73,8 @@ func (v *view) coverFleet(whole fleetView) {
 		return
 	case v.Class == "good":
 		v.Headline = "Serving"
+	case whole.At.IsZero() || whole.Problem != "": // The cluster's own trouble says more.
+		return
 	}
 	v.Headline += "; " + news
 	if troubleOf[class] > troubleOf[v.Class] {

@@ -66,7 +66,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		"ping": all, "unwatch": all, "show_proof": all,
 		"prepare": "rwamn", "read": "rwamno", "lookup": "rwamno", "evidence": "rwamno", "watch": "rwamn", "list": "amno",
 		"commit": "wamn", "open": "wamn", "resolve": "wamno", "acknowledge": "srwamf", "contacts": "srwamfo", "ticket": "srwf",
-		"cluster_status": "amo", "read_records": "amnv", "read_control": "amv",
+		"cluster_status": "amo", "labels": "amo", "read_records": "amnv", "read_control": "amv",
 		"rotate_keys": "am", "use_root": "am", "access": "am", "resume": "am", "change_map": "am",
 		"follow": "n", "node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",
 		"node_evidence": "n", "acknowledgements": "n", "split": "n", "restate": "n",
@@ -239,7 +239,7 @@ func TestOldLevelsAreServedOnlyWhatTheyNeed(t *testing.T) {
 	}
 	const old, previous = pb.PreviousLevel - 1, pb.PreviousLevel
 	must.Equal(t, refused(previous, previous)+refused(previous, pb.Level)+refused(pb.Level, pb.Level), "")
-	must.Equal(t, refused(old, pb.Level), "prepare commit open resolve lookup read evidence list watch contacts acknowledge ticket read_records read_control")
+	must.Equal(t, refused(old, pb.Level), "prepare commit open resolve lookup read evidence list watch contacts labels acknowledge ticket read_records read_control")
 	must.Equal(t, refused(previous, old), "cluster_status rotate_keys change_map use_root resume access")
 	must.Equal(t, refused(pb.Level, previous), "rotate_keys change_map use_root resume access")
 }

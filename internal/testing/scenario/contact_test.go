@@ -98,7 +98,8 @@ func TestContactsNeedTheRightToTheReport(t *testing.T) {
 	}
 	must.Equal(t, ask(applianceNumber(1), call), pb.Reply_OK)
 	must.Equal(t, ask(applianceNumber(0), call), pb.Reply_DENIED)
-	must.Equal(t, ask(pki.Identity{Role: pki.Operator, Name: "olga"}, call), pb.Reply_DENIED)
+	must.Equal(t, ask(pki.Identity{Role: pki.Operator, Name: "olga"}, call), pb.Reply_OK)
+	must.Equal(t, ask(followerID, call), pb.Reply_DENIED)
 	must.Equal(t, ask(adminID, &pb.ContactsCall{Markers: []byte{9}}), pb.Reply_INVALID)
 	must.Equal(t, ask(adminID, &pb.ContactsCall{Markers: make([]byte, pb.MaxContacts+1)}), pb.Reply_INVALID)
 

@@ -95,7 +95,7 @@ func TestRevocationClosesAnAdminsBackupConnection(t *testing.T) {
 func TestAnOperatorGetsAStatusAndCanNeitherWriteNorAdminister(t *testing.T) {
 	c := newCluster(t, withGateway)
 	for _, request := range []*pb.Request{
-		{Object: object, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}, {Object: object, TurnToken: 1, Call: readRequest().Call}, mapChange(), accessRequest(new(pb.AccessCall)),
+		{Object: object, Call: &pb.Request_Open{Open: new(pb.Open)}}, {Object: object, TurnToken: 1, Call: readRequest().Call}, mapChange(), accessRequest(new(pb.AccessCall)),
 		{Object: object, Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}}, {Object: object, Call: &pb.Request_Watch{Watch: new(pb.Watch)}},
 		{Call: &pb.Request_RotateKeys{RotateKeys: new(pb.RotateKeys)}},
 		{Call: &pb.Request_UseRoot{UseRoot: new(pb.UseRoot)}}, {Call: &pb.Request_Probe{Probe: new(pb.Probe)}},
