@@ -1,59 +1,105 @@
 #!/usr/bin/env bash
-# Usage: restore.sh [RATE] [flags of "ledgerlock bench"]
+# Usage: restore.sh LEDGERLOCK COMMITS [WAYS] [SHARDS] [BASE_PORT]
 #
-# Archives a cluster under RATE commits a second (20000), kills it, and rehearses its restore.
-# It prints the time of each step, and the most disk that any node has, in MiB.
-#
-#   LEDGERLOCK   the binary (default: ledgerlock, from PATH)
-#   DURATION     seconds of load (60)
-#   RETENTION    of contents (10s)
-#   NODES (3), BASE_PORT (22000), DATA_DIR   as for ledgerlock.sh
+# Makes about COMMITS commits of 1 KiB to OBJECTS objects (60,000), on three nodes with SHARDS shards (12), and archives them.
+# It then restores that archive once for each word in WAYS ("fetch carry"): with --fetch, or in folders that carry the data.
+# Each is timed from the plan's command until every replica serves, and has its heads checked. Rates are over the archive's bytes.
+# NODES sets the number of new nodes, and RETENTION a contents retention. SOURCE=backup takes a backup in place of the archive.
+# DEST may name an empty prefix of a bucket.
 set -euo pipefail
 
-if [[ ${1-} == -?* ]]; then
+if (($# < 2)); then
 	sed -n '2,/^set/s/^# \?//p' "$0" >&2
 	exit 2
 fi
-ledgerlock=${LEDGERLOCK:-ledgerlock} port=${BASE_PORT:-22000} nodes=(--nodes "${NODES:-3}")
+ledgerlock=$(realpath "$1") commits=$2 ways=${3:-fetch carry} shards=${4:-12} port=${5:-7400} nodes=${NODES:-3} rate=${RATE:-100000}
+# shellcheck source=scratch.sh
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/scratch.sh"
+export LEDGERLOCK_PROFILE=$work/old/admin.toml XDG_STATE_HOME=$state
+dest=${DEST:-$work/source}
 
-as() { "$ledgerlock" "${@:2}" --profile "$work/$1/admin.toml" --state "$state/$1"; }
-serve() {
-	servers=()
-	for machine in "$work/$1"/{anchor,node}-*/; do
-		"$ledgerlock" serve "$machine" 2>"${machine%/}.log" &
-		servers+=($!)
+pids=()
+start() {
+	for machine in "$@"; do
+		"$ledgerlock" serve "$machine" 2>>"$work/log" &
+		pids+=($!)
 	done
 }
-largest() { for node in "$work/$1"/node-*/; do du --summarize --block-size 1M "$node" 2>/dev/null || true; done | sort -n | tail -n 1 | cut -f 1; }
-since() { awk "BEGIN { printf \"%.1f\", $EPOCHREALTIME - $1 }"; }
+stop() { kill "${pids[@]}" && wait "${pids[@]}" && pids=(); }
+heads() { "$ledgerlock" list bench/ --json | grep -o '"hash": *"[^"]*"' | cksum; }
+megabytes() { { du -scm --count-links "$@" 2>/dev/null || true; } | awk 'END { print int($1 * 1.048576) }'; }
+since() { awk -v from="$1" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.1f", now - from }'; }
+cpu() { for pid in "$@"; do cat "/proc/$pid/stat"; done | awk -v tick="$(getconf CLK_TCK)" '{ sum += $14 + $15 } END { printf "%.0f", sum / tick }'; }
+# archived waits until the archive has all that has been decided.
+archived() {
+	local now=$EPOCHSECONDS
+	until curl -s "127.0.0.1:$((port + 99))/metrics" | awk -v now="$now" '/^ledgerlock_archive_whole_until/ { found = $2 > now + 1 } END { exit !found }'; do
+		"$ledgerlock" commit idle - <<<"$EPOCHREALTIME" >/dev/null
+		sleep 0.5
+	done
+}
+follow() {
+	"$ledgerlock" backup follow "$dest" --metrics "127.0.0.1:$((port + 99))" 2>>"$work/log" &
+	pids+=($!)
+}
 
-"$ledgerlock" init --dir "$work/old" "${nodes[@]}" --base-port "$port" >/dev/null 2>&1
-serve old
-as old status --wait 30s >/dev/null
-as old retention --contents "${RETENTION:-10s}" >/dev/null
-"$ledgerlock" backup follow "$work/archive" --profile "$work/old/admin.toml" --state "$state/archiver" 2>"$work/archiver.log" &
-servers+=($!)
-as old bench --rate "${1:-20000}" --objects 60000 --duration "${DURATION:-60}s" "${@:2}" 2>/dev/null | cut -d ' ' -f 1-4
-sleep 3
-live=$(largest old)
-{ kill -KILL "${servers[@]}" && wait; } 2>/dev/null
+"$ledgerlock" init --dir "$work/old" --base-port "$port" --shards "$shards" >/dev/null 2>&1
+start "$work"/old/{anchor,node}-*/
+"$ledgerlock" status --wait 120s >/dev/null
+if [[ ${RETENTION:-} ]]; then # Only an archive that was there before them has the contents that are dropped.
+	"$ledgerlock" retention --contents "$RETENTION" >/dev/null
+	follow
+fi
+"$ledgerlock" bench --rate "$rate" --duration "$((commits * 1000 / rate))ms" --warmup 0s --objects "${OBJECTS:-60000}" --keep --state "$state" >/dev/null 2>&1
+expected=$(heads)
+if [[ ${SOURCE:-archive} == backup ]]; then
+	"$ledgerlock" backup create "$dest" >/dev/null 2>&1
+else
+	[[ ${RETENTION:-} ]] || follow
+	archived
+fi
+live=$(megabytes "$work"/old/node-*/data)
+stop
+rm -r "$work"/old/node-*/data
+size=$("$ledgerlock" backup verify "$dest" --json 2>/dev/null | python3 -c '
+import json, sys
+report = json.load(sys.stdin)
+print(int((report["archive"]["bytes"] if "archive" in report else sum(part["bytes"] for part in report["parts"])) / 1e6))')
+echo "the source has $size MB, and the live nodes had $live MB in all"
 
-restore=(restore --from "$work/archive" --dir "$work/new" --root-keys "$work/old/node-1/root-keys" --rehearsal "${nodes[@]}" --base-port $((port + 100)))
-began=$EPOCHREALTIME
-as old "${restore[@]}" >"$work/plan" 2>&1 || true
-plan=$(since "$began") began=$EPOCHREALTIME
-grep -E '^node-1 |^The directory' "$work/plan" || true
-as old "${restore[@]}" --confirm "$(grep -oP -m 1 -- '--confirm \K[\w-]+' "$work/plan")" >"$work/restore.log" 2>&1 || { cat "$work/restore.log" >&2 && exit 1; }
-confirm=$(since "$began") seeds=$(largest new) began=$EPOCHREALTIME peak=0
-serve new
-as new status --wait 1h >/dev/null 2>&1 &
-status=$!
-while kill -0 $status 2>/dev/null; do
-	now=$(largest new) && peak=$((now > peak ? now : peak))
-	sleep 0.2
+for way in $ways; do
+	new=$work/new
+	export LEDGERLOCK_PROFILE=$work/old/admin.toml
+	restore=("$ledgerlock" restore --from "$dest" --dir "$new" --root-keys "$work/old/node-1/root-keys" --old-cluster-is-off --nodes "$nodes" --base-port "$port")
+	[[ $way == carry ]] || restore+=(--fetch)
+	while sleep 0.5; do megabytes "$new"/node-*/data; done >"$state/disk" &
+	sampler=$! began=$EPOCHREALTIME
+	token=$({ "${restore[@]}" 2>&1 || true; } | grep -o 'after-[0-9TZ-]*')
+	planned=$(since "$began")
+	"${restore[@]}" --confirm "$token" >/dev/null 2>"$state/err" &
+	command=$!
+	if [[ $way == fetch ]]; then
+		until grep -q 'folders are ready' "$state/err" || [[ ! -e /proc/$command ]]; do sleep 0.02; done
+		start "$new"/node-*/
+	fi
+	wait "$command" || { cat "$state/err" >&2 && exit 1; }
+	made=$(since "$began")
+	[[ $way == fetch ]] || start "$new"/node-*/
+	start "$new"/anchor-*/
+	LEDGERLOCK_PROFILE=$new/admin.toml
+	"$ledgerlock" status --wait 3600s >/dev/null
+	"$ledgerlock" clients --confirm "$("$ledgerlock" clients 2>&1 | grep -o -- '--confirm [0-9]*' | tail -1 | cut -d' ' -f2)" >/dev/null
+	"$ledgerlock" status --strict --quick --wait 3600s >/dev/null
+	took=$(since "$began")
+	megabytes "$new"/node-*/data >>"$state/disk"
+	kill "$sampler"
+	peak=$(sort -n "$state/disk" | tail -1)
+	awk -v way="$way" -v size="$size" -v took="$took" -v planned="$planned" -v made="$made" -v peak="$peak" -v live="$live" \
+		-v cpu="$(cpu "${pids[@]}")" -v memory="$(awk '/VmHWM/ { print int($2 / 1024) }' "/proc/${pids[0]}/status")" 'BEGIN {
+		printf "%s: plan at %.1f s, folders at %.1f s, service at %.1f s: %d MB/s; disk at most %.2f times live; machines %d s of CPU, a node %d MB of memory\n",
+			way, planned, made, took, size / took, peak / live, cpu, memory }'
+	[[ $(heads 2>/dev/null) == "$expected" ]] || { echo "the restored cluster has other heads" >&2 && exit 1; }
+	stop
+	rm -r "$new"
 done
-wait $status
-echo "bases=$(grep -c 'the base is ready' "$work/archiver.log") live_mib=$live seeds_mib=$seeds peak_mib=$peak restored_mib=$(largest new)" \
-	"plan_s=$plan confirm_s=$confirm start_s=$(since "$began")"

@@ -28,6 +28,7 @@ type restoreFlags struct {
 	*sourceFlags
 	layout        *cli.LayoutFlags
 	from, confirm string
+	fetch         bool
 	options       deploy.RestoreOptions
 }
 
@@ -41,6 +42,9 @@ same CA, so clients keep their profiles, but new nodes and anchors, whose names 
 Stop the old nodes first, and leave the old anchors running. The restore retires those, so that the old cluster can never
 serve again. If too few of them answer, it needs --old-cluster-is-off, and then takes two minutes more.
 
+With --fetch, the new nodes read their own shards from the source, side by side. The command writes their folders, waits for you to
+start them, and ends the old cluster once they have verified every part. Without it, the folders carry the data.
+
 It replays the admins' record, so it keeps every revocation, and leaves out the verdicts that a loss or another restore has given up.
 
 To practise, add --rehearsal. That cluster gets a CA of its own, so it may run beside the real one and take any writes.
@@ -50,6 +54,9 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	}
 	f := &restoreFlags{sourceFlags: addSourceFlags(cmd), layout: cli.AddMachineFlags(cmd)}
 	cmd.Flags().StringVar(&f.from, "from", "", cli.FromUsage)
+	// This is off since it needs nodes that can reach the source, and a command that waits for them. It is several times as fast, and needs
+	// a third of the disk, so turn it on for any large cluster. See journal/restoring-in-parallel.md.
+	cmd.Flags().BoolVar(&f.fetch, "fetch", false, "have the new nodes read the source themselves, while this command waits")
 	cmd.Flags().StringVar(&f.options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
 	cmd.Flags().StringVar(&f.options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
 	cmd.Flags().BoolVar(&f.options.UseReplacedCA, "use-replaced-ca", false, "go on under the profile's CA, though another has replaced it")
@@ -88,7 +95,10 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	if err != nil {
 		return err
 	}
-	f.options.Request, f.options.Timeout = givenFlags(cmd), f.Timeout
+	f.options.Request, f.options.Timeout, f.options.Progress = givenFlags(cmd), f.Timeout, showSteps(cmd)
+	if f.fetch {
+		f.options.Fetch = &deploy.FetchOptions{From: f.from, Dir: f.layout.Dir, Written: func() { f.askForNodes(cmd, t) }}
+	}
 	if f.confirm != "" {
 		if finished, err := deploy.FinishRestore(c.Ctx, profile, rescuer, f.layout.Dir, f.options); err != nil {
 			return err
@@ -102,7 +112,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	if cmd.Flags().Changed("history-retention") {
 		f.options.HistoryRetention = new(f.layout.KeepHistory.Duration())
 	}
-	f.options.Topology, f.options.Progress = t, showSteps(cmd)
+	f.options.Topology = t
 	source, err := f.open(c.Ctx, f.from)
 	if err != nil {
 		return err
@@ -135,6 +145,9 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	if err := r.Execute(c.Ctx); err != nil {
 		return err
 	}
+	if gaps := describeFetchedGaps(r); gaps != "" {
+		cli.Note(cmd, "%s", gaps)
+	}
 	for _, unknown := range r.Unknown {
 		cli.Note(cmd, "UNKNOWN: %s", unknown)
 	}
@@ -144,7 +157,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	if r.Access.NeedsConfirmation() && !f.options.Rehearsal {
 		cli.Note(cmd, "%s", confirmationNeeded(r.Access))
 	}
-	return f.layout.Report(cmd, f.ClientFlags, t)
+	return f.report(cmd, t)
 }
 
 // givenFlags lists those that say which cluster a command is to make.
@@ -167,7 +180,7 @@ func (f *restoreFlags) reportFinished(cmd *cobra.Command, t *topology.Topology, 
 	if finished.Unconfirmed {
 		cli.Note(cmd, "%s", confirmationNeeded(new(rescue.Access)))
 	}
-	return f.layout.Report(cmd, f.ClientFlags, t)
+	return f.report(cmd, t)
 }
 
 func (f *restoreFlags) token(r *deploy.Restore) string {
@@ -186,10 +199,10 @@ func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source res
 	missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
 		cli.Date(taken), time.Since(taken).Round(time.Second))
 	shown := f.Print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": f.options.Rehearsal, "confirm": token,
-		"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, rescue.NamesOf(r.Unreached)...),
+		"parts": f.reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, rescue.NamesOf(r.Unreached)...),
 		"shortened_shards": shortenedShards(r), "room": r.Room(), "unknown": append([]string{}, r.Unknown...)},
 		missing+describeSalvage(r)+describeDoubts(r)+"\n"+describeSource(source, r.Evidence.Source)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(f.layout, f.options.Topology)+
-			"\n"+describeRoom(r.Room())+"\n\n"+consequences)
+			"\n"+f.describeRoom(r.Room())+"\n\n"+consequences)
 	return errors.Join(shown, errors.Join(r.Objections...), cli.Unconfirmed(f.confirm, "add --confirm "+token))
 }
 
@@ -266,12 +279,15 @@ func describePlace(layout *cli.LayoutFlags, t *topology.Topology) string {
 }
 
 // describeRoom says how much disk the restore needs, here and on each node.
-func describeRoom(room deploy.Room) string {
+func (f *restoreFlags) describeRoom(room deploy.Room) string {
 	size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
 	var table cli.Table
 	table.Row("NODE", "DATA", "DISK FOR ITS FIRST START")
 	for _, n := range room.Nodes {
 		table.Row(n.Name, size(n.Data), size(n.Disk))
+	}
+	if f.fetch {
+		return table.String() + "No part has been read yet. The nodes will verify them all before the old cluster is ended."
 	}
 	text := fmt.Sprintf("%sThe directory for the folders needs %s.", &table, size(room.Dir))
 	if room.Dropped > 0 {
@@ -303,7 +319,11 @@ func describeSalvage(r *deploy.Restore) (text string) {
 	return text
 }
 
-func reportParts(r *deploy.Restore) (parts []partReport) {
+// reportParts has nothing if the parts have not been read.
+func (f *restoreFlags) reportParts(r *deploy.Restore) (parts []partReport) {
+	if f.fetch {
+		return []partReport{}
+	}
 	for i, part := range r.Backup.Parts {
 		parts = append(parts, reportPart(part, r.Evidence.Censuses[i]))
 	}

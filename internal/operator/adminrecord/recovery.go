@@ -66,6 +66,8 @@ func (s *State) applyRecovery(e *pb.RecordEntry) {
 		if FindCluster(s.clusters, restore.Source) == nil {
 			s.clusters = slices.Insert(s.clusters, 0, olderCluster(restore.Source))
 		}
+		// A restore whose nodes fetch keeps its tag when it is repeated. Only its last claim has made folders.
+		s.clusters = slices.DeleteFunc(s.clusters, func(c *Cluster) bool { return c.Tag == s.Serving && !c.MayHaveServed })
 		s.clusters = append(s.clusters, &Cluster{Tag: s.Serving, Dir: restore.Dir, Cuts: restore.Cuts, Unstarted: true})
 	}
 	c := FindCluster(s.clusters, s.Serving)

@@ -45,19 +45,21 @@ type uploads struct {
 	underWay []host.Signal
 }
 
-// uploadBody makes an annex of the body. It waits while too many are under way, which bounds the memory when the store is away.
-func (s *stint) uploadBody() {
+// upload makes an annex, which starts with a pile. It waits while too many are under way, which bounds the memory when the store is away.
+func (s *stint) upload(from *pile) {
 	if len(s.underWay) == annexesAtOnce {
 		s.underWay[0].Wait(context.Background(), host.Forever) // The upload ends with the stint.
 		s.underWay = slices.Delete(s.underWay, 0, 1)
 	}
 	s.lastAnnex++
 	a := &annex{name: annexName(s.tip.Load().base().segment(s.state.segment), s.writerID, s.lastAnnex), done: s.Runtime.NewSignal()}
-	body, ended := s.body, s.Runtime.NewSignal()
-	s.body, s.size, s.annexes, s.underWay = new(pb.SegmentBody), 0, append(s.annexes, a), append(s.underWay, ended)
+	body, held := s.piles.take(from, s.annexSize())
+	ended := s.Runtime.NewSignal()
+	s.annexes, s.underWay = append(s.annexes, a), append(s.underWay, ended)
 	s.calls.Go(func() {
 		var data []byte
 		data, a.digest = storeBody(body)
+		a.digest.Spans = held
 		a.err = s.persist(s.ctx, a.name, len(data), func(ctx context.Context) error {
 			if err := blob.Put(ctx, s.Store, a.name, data); !errors.Is(err, fs.ErrExist) { // Only an earlier try can have used its name.
 				return err
@@ -67,6 +69,15 @@ func (s *stint) uploadBody() {
 		a.done.Notify()
 		ended.Notify()
 	})
+}
+
+func (s *stint) annexSize() int { return annexPages * s.PageBytes }
+
+// uploadDownTo makes annexes until the piles have less than so many.
+func (s *stint) uploadDownTo(annexes int) {
+	for s.piles.size >= annexes*s.annexSize() {
+		s.upload(s.piles.largest())
+	}
 }
 
 // discard deletes the annexes of a segment that will never be written. One that it fails to delete only takes room.
@@ -91,18 +102,19 @@ func (s source) readAnnex(ctx context.Context, of *segment, i int) (pages []page
 	return pages, err
 }
 
-// findPage reports whether a segment or one of its annexes has a page that is wanted.
-func (s source) findPage(ctx context.Context, base baseID, number uint64, wanted func(page) bool) (bool, error) {
+// findPage visits a segment's pages in order, and reports whether one is wanted. It reads only the annexes that may concern some spans.
+func (s source) findPage(ctx context.Context, base baseID, number uint64, within spans, wanted func(page) bool) (bool, error) {
 	holder, err := s.read(ctx, base, number, whole)
 	if err != nil {
 		return false, err
 	}
-	for i, pages := 0, holder.pages; !slices.ContainsFunc(pages, wanted); i++ {
-		if i == len(holder.Annexes) {
-			return false, nil
-		} else if pages, err = s.readAnnex(ctx, holder, i); err != nil {
-			return false, err
+	for i, annex := range holder.Annexes {
+		if !within.needAnnex(annex) {
+			continue
+		}
+		if pages, err := s.readAnnex(ctx, holder, i); err != nil || slices.ContainsFunc(pages, wanted) {
+			return err == nil, err
 		}
 	}
-	return true, nil
+	return slices.ContainsFunc(holder.pages, wanted), nil
 }

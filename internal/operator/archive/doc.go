@@ -14,8 +14,8 @@
 // The files, by subject:
 //
 //	Format     names, segment, annex, state, tip
-//	Reading    open, layers, read, pipeline
-//	Writing    follower, writer, rounds, ahead, calls, handover, retention, audit, read_back, last_copy, status, metrics
+//	Reading    open, layers, read, pipeline, spans, access
+//	Writing    follower, writer, rounds, piles, ahead, calls, handover, retention, audit, read_back, last_copy, status, metrics
 //
 // All of it runs on a host.Runtime, and so in the simulator.
 package archive

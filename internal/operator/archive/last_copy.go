@@ -64,7 +64,7 @@ func (s source) findLastCopy(ctx context.Context, base baseID, wanted damagedVer
 			continue
 		}
 		var version string
-		found, err := s.findPage(ctx, base, number, func(p page) bool {
+		found, err := s.findPage(ctx, base, number, nil, func(p page) bool {
 			version = wanted.intactIn(p.records)
 			return version != ""
 		})

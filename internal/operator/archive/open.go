@@ -139,6 +139,15 @@ func OpenAt(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA
 	return b, err
 }
 
+// Pin returns all that another machine needs to open the same layers with OpenAt, however the archive grows, and to know them.
+func (b *Base) Pin() *pb.FetchOrder_Archive {
+	pin := &pb.FetchOrder_Archive{Segment: b.tip.name(), Hash: b.tip.hash, Ca: b.verifier.CA().Certificate.Raw, TrustFormerCa: b.trustsFormerCA}
+	for layer := b.under; layer != nil; layer = layer.under {
+		pin.Segment, pin.Hash = pin.Segment+layersJoin+layer.tip.name(), slices.Concat(pin.Hash, layer.tip.hash)
+	}
+	return pin
+}
+
 // LastBeforeSplit returns the last segment at which the base is ready, and has a range of hashes in one part. It returns nothing if there is none.
 func (b *Base) LastBeforeSplit(ctx context.Context, first, last uint64) (name string, _ error) {
 	b = b.layerOf(first)
@@ -195,7 +204,7 @@ func (s source) unbrokenBefore(ctx context.Context, id baseID, name string) uint
 
 // readMap returns the map of a tip's state.
 func (s source) readMap(ctx context.Context, t *tip) (m *pb.ClusterMap, _ error) {
-	found, err := s.findPage(ctx, t.base(), t.state.MapIn, func(p page) bool {
+	found, err := s.findPage(ctx, t.base(), t.state.MapIn, controlPages, func(p page) bool {
 		m = p.control.GetMap()
 		return m != nil && m.Version == t.state.GetMapVersion()
 	})

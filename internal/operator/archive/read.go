@@ -2,9 +2,11 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -17,6 +19,8 @@ type Sink struct {
 	// Rows gets those of one of Backup.Parts, as an Import takes them: contents and records in turns, then the heads, and then the values.
 	// It is called side by side for different parts.
 	Rows func(part int, rows []*pb.Transfer_Row) error
+	// Only, unless it is nil, has the places of the parts that are wanted. The others are not checked, and little of them is read.
+	Only []int
 	// Access gets the changes of the access log, up to the last that the map names.
 	Access func(changes [][]byte) error
 	// Progress gets the bytes that have been read, and those of all layers.
@@ -25,8 +29,12 @@ type Sink struct {
 	page func(*pb.RecordPage)
 }
 
-// partsAtOnce bounds those that are being assembled, each of which holds a few frames.
-const partsAtOnce = 16
+const (
+	// partsAtOnce bounds those that are being assembled, each of which holds a few frames.
+	partsAtOnce = 16
+	// An annex is mostly of one part. So that the parts are assembled side by side, up to batchBytes gather while the last batch is.
+	batchBytes = 48 << 20
+)
 
 // Read checks every segment, and passes on the state of each part as of its last cut. After an error, that is of no use.
 func (b *Base) Read(ctx context.Context, sink Sink) error {
@@ -68,7 +76,7 @@ func (b *Base) Swept(ctx context.Context) []uint64 {
 			return false
 		}
 		for number := layer.tip.Number; number > 0 && len(unseen) > 0; number-- {
-			if _, err := b.findPage(ctx, layer.tip.base(), number, note); err != nil {
+			if _, err := b.findPage(ctx, layer.tip.base(), number, nil, note); err != nil {
 				break
 			}
 		}
@@ -80,10 +88,17 @@ func (r *reading) readLayer(ctx context.Context, layer *Base) error {
 	b, sink := r.Base, r.sink
 	spill := store.NewSpill(store.SpillAfter)
 	defer spill.Close()
+	r.assembling, r.batch = host.NewGroup(b.rt), make([][]*pb.RecordPage, len(b.Backup.Parts))
+	if sink.Only != nil {
+		r.wanted = controlPages
+	}
 	for i, part := range b.Backup.Parts {
-		if b.layerOf(part.Shard.First) != layer {
+		if b.layerOf(part.Shard.First) != layer || sink.Only != nil && !slices.Contains(sink.Only, i) {
 			r.parts = append(r.parts, nil)
 			continue
+		}
+		if sink.Only != nil {
+			r.wanted = append(r.wanted, part.Shard.First, part.Shard.Last)
 		}
 		r.parts = append(r.parts, store.NewAssembler(part.Shard.First, part.Shard.Last, spill, func(rows []*pb.Transfer_Row) error {
 			if sink.Rows == nil {
@@ -93,7 +108,13 @@ func (r *reading) readLayer(ctx context.Context, layer *Base) error {
 		}))
 	}
 	err := r.takeAll(ctx)
-	if err == nil && !bytes.Equal(r.at.hash, r.tip.hash) {
+	if err == nil {
+		err = r.assembleBatch()
+	}
+	r.assembling.Wait()
+	err = cmp.Or(err, r.failure)
+	unfinished := slices.ContainsFunc(r.parts, func(a *store.Assembler) bool { return a != nil })
+	if err == nil && (unfinished || !bytes.Equal(r.at.hash, r.tip.hash)) {
 		err = r.tip.damaged(errReplaced)
 	}
 	if isDamage(err) {
@@ -104,13 +125,28 @@ func (r *reading) readLayer(ctx context.Context, layer *Base) error {
 
 type reading struct {
 	*Base
-	tip   *tip // This ends the layer that is being read.
-	sink  Sink
-	at    *tip
-	state *state // This has taken the annexes of the next segment so far.
+	tip    *tip // This ends the layer that is being read.
+	sink   Sink
+	at     *tip
+	state  *state // This has taken the annexes of the next segment so far.
+	wanted spans
 	// These count bytes.
 	taken, total int64
-	parts        []*store.Assembler // One is nil once it has reached its cut, or if another layer has it.
+
+	// batch has the pages of each part that wait to be assembled, and batched is their size.
+	batch   [][]*pb.RecordPage
+	batched int
+	// assembling has at most one goroutine, which owns parts and failure while busy is set.
+	assembling *host.Group
+	busy       atomic.Bool
+	parts      []*store.Assembler // One is nil once it has reached its cut, or if it is not wanted from this layer.
+	failure    error
+}
+
+// moveTo starts on the segment after a tip.
+func (r *reading) moveTo(at *tip) {
+	r.at, r.state = at, at.next()
+	r.state.wanted = r.wanted
 }
 
 // takeAll takes the segments in order, each after its annexes. Only a segment names those, so there are two stages of reading ahead.
@@ -145,13 +181,16 @@ func (r *reading) takeAll(ctx context.Context) error {
 
 func (r *reading) enqueue(ctx context.Context, to *pipeline, s *segment) error {
 	if s.Number == 1 {
-		r.at = emptyTip(s.base(), s.FirstBounds...)
-		r.state = r.at.next()
+		r.moveTo(emptyTip(s.base(), s.FirstBounds...))
 	}
 	for i, digest := range s.Annexes {
 		var pages []page
 		read := func() (err error) { pages, err = r.readAnnex(ctx, s, i); return err }
-		err := to.add(digest.Bytes, read, func() error {
+		size := digest.Bytes
+		if !r.wanted.needAnnex(digest) {
+			size, read = 0, func() error { return nil }
+		}
+		err := to.add(size, read, func() error {
 			if err := r.state.addAll(pages); err != nil {
 				return s.damaged(err)
 			}
@@ -164,17 +203,20 @@ func (r *reading) enqueue(ctx context.Context, to *pipeline, s *segment) error {
 	return to.add(s.Body.Bytes, func() error { return nil }, func() error { return r.take(s) })
 }
 
-func (r *reading) take(s *segment) (err error) {
-	if r.at, err = r.at.extendFrom(r.state, s); err != nil {
+func (r *reading) take(s *segment) error {
+	next, err := r.at.extendFrom(r.state, s)
+	if err != nil {
 		return err
 	}
-	r.state = r.at.next()
+	r.moveTo(next)
 	return r.takePages(s.pages, s.Body.Bytes)
 }
 
 func (r *reading) takePages(all []page, size int64) error {
-	pages := make([][]*pb.RecordPage, len(r.parts))
 	for _, p := range all {
+		if !r.wanted.needPage(p) {
+			continue
+		}
 		if p.control != nil {
 			if err := r.takeAccess(p.control); err != nil {
 				return err
@@ -185,19 +227,42 @@ func (r *reading) takePages(all []page, size int64) error {
 			r.sink.page(p.records)
 		}
 		for i := rangeAt(r.Base.state, p.records.Next.First); i <= rangeAt(r.Base.state, p.records.Next.Last); i++ {
-			pages[i] = append(pages[i], p.records)
+			r.batch[i] = append(r.batch[i], p.records)
 		}
 	}
-	errs := make([]error, len(r.parts))
-	host.Each(r.rt, partsAtOnce, len(r.parts), func(i int) {
-		if r.parts[i] != nil {
-			errs[i] = r.assemble(i, pages[i])
+	for _, p := range all { // A page keeps its whole annex in memory.
+		r.batched += p.size
+	}
+	r.taken += size
+	if r.busy.Load() && r.batched < batchBytes {
+		return nil
+	}
+	return r.assembleBatch()
+}
+
+// assembleBatch waits for the last batch, and starts on the next.
+func (r *reading) assembleBatch() error {
+	r.assembling.Wait()
+	if r.failure != nil {
+		return r.failure
+	}
+	pages, taken := r.batch, r.taken
+	r.batch, r.batched = make([][]*pb.RecordPage, len(pages)), 0
+	r.busy.Store(true)
+	r.assembling.Go(func() {
+		defer r.busy.Store(false)
+		errs := make([]error, len(pages))
+		host.Each(r.rt, partsAtOnce, len(pages), func(i int) {
+			if r.parts[i] != nil {
+				errs[i] = r.assemble(i, pages[i])
+			}
+		})
+		r.failure = errors.Join(errs...)
+		if r.sink.Progress != nil {
+			r.sink.Progress(taken, r.total)
 		}
 	})
-	if r.taken += size; r.sink.Progress != nil {
-		r.sink.Progress(r.taken, r.total)
-	}
-	return errors.Join(errs...)
+	return nil
 }
 
 func (r *reading) takeAccess(p *pb.ControlPage) error {

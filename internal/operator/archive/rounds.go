@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 //  1. It asks its node for changes of the map and the access log, which involves no group.
 //  2. It reads the ranges that have news, side by side, until each has a cut or the segment is full.
 //     A call that is slow holds up no other: its page goes into a later segment. A range that is behind is read ahead (ahead.go).
-//     Whenever the body is full, it is uploaded as an annex (annex.go).
+//     Whenever a range has enough pages, they are uploaded as an annex (piles.go, annex.go).
 //  3. If there is anything to write, it has the control group confirm its map, and a node seal the header.
 //
 // A range that has a cut then waits for news at its leader. That is only a hint, so the lag goes by the checks in quiet.go.
@@ -35,17 +36,16 @@ const (
 type stint struct {
 	*writer
 	ctx context.Context
-	// state follows the body's pages, which are yet to be written.
+	// state follows the piles' pages, which are yet to be written.
 	state *state
-	body  *pb.SegmentBody
-	size  int
+	piles piles
 	uploads
 	// worthWriting is false while the pages only say again that nothing has happened.
 	worthWriting bool
 	// closingSince is when the first round began after the writer was told to close the base, or 0.
 	closingSince time.Duration
 
-	// writes has at most one goroutine, which writes the segment before the body, and sets writeErr.
+	// writes has at most one goroutine, which writes the segment before this one, and sets writeErr.
 	writes   *host.Group
 	writeErr error
 
@@ -130,6 +130,7 @@ func (s *stint) round(hurried bool) (hurry bool, _ error) {
 			return false, err
 		}
 	}
+	s.uploadDownTo(1)
 	if s.writes.Wait(); s.writeErr != nil {
 		return false, s.writeErr
 	}
@@ -147,8 +148,10 @@ func (s *stint) endRound(stage pb.SegmentHeader_Stage, current time.Duration, hu
 	if err := s.confirm(); err != nil {
 		return err
 	}
-	d := draft{after: s.state, body: s.body, annexes: s.annexes, writerID: s.writerID, stage: stage, current: current}
-	s.state, s.body, s.size, s.annexes, s.worthWriting = d.after.next(), new(pb.SegmentBody), 0, nil, false
+	s.uploadDownTo(1)
+	body, _ := s.piles.take(nil, math.MaxInt)
+	d := draft{after: s.state, body: body, annexes: s.annexes, writerID: s.writerID, stage: stage, current: current}
+	s.state, s.annexes, s.worthWriting = d.after.next(), nil, false
 	s.writes.Go(func() { s.writeErr = s.write(s.ctx, d) })
 	if sameStage && hurry {
 		return nil
@@ -170,10 +173,10 @@ func (s *stint) add(p page) error {
 	if err := s.state.add(p); err != nil {
 		return err
 	}
-	addPage(s.body, p.signed)
-	if s.size += p.size + p.signed.Proof.SizeVT(); s.size >= annexPages*s.PageBytes {
-		s.uploadBody()
+	if grown := s.piles.add(p); grown.size >= s.annexSize() {
+		s.upload(grown)
 	}
+	s.uploadDownTo(heldAnnexes)
 	return nil
 }
 

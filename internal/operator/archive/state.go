@@ -22,6 +22,8 @@ type state struct {
 	segment uint64 // The pages are going into the segment with this number.
 	// neededMap is the newest version that a node had when it signed one of that segment's records.
 	neededMap uint64
+	// wanted, unless it is nil, are the only ranges whose pages it takes. The others stay as they began.
+	wanted spans
 }
 
 var (
@@ -40,6 +42,9 @@ func (s *state) next() *state {
 func (s *state) add(p page) error {
 	if p.control != nil {
 		return s.addControl(p.control)
+	}
+	if !s.wanted.needPage(p) {
+		return nil
 	}
 	return s.addRecords(p.records)
 }

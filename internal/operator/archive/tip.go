@@ -53,7 +53,7 @@ func (t *tip) extendFrom(state *state, s *segment) (*tip, error) {
 	if !state.mayEnd() {
 		return nil, s.damaged(errMapBehind)
 	}
-	if after.state = state.ArchiveState; s.State != nil && !s.State.EqualVT(after.state) {
+	if after.state = state.ArchiveState; s.State != nil && !state.wanted.agree(s.State, after.state) {
 		return nil, s.damaged(errors.New("its header is not that of its pages"))
 	}
 	return after, nil

@@ -120,7 +120,7 @@ func (w *writer) standBy(ctx context.Context, patience time.Duration) error {
 func (w *writer) work(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stint{
-		writer: w, ctx: ctx, state: w.tip.Load().next(), body: new(pb.SegmentBody), reads: map[*track]time.Duration{}, checks: map[*track]time.Duration{},
+		writer: w, ctx: ctx, state: w.tip.Load().next(), reads: map[*track]time.Duration{}, checks: map[*track]time.Duration{},
 		tracks: map[uint64]*track{}, writes: host.NewGroup(w.Runtime), calls: host.NewGroup(w.Runtime), results: host.NewMailbox[result](w.Runtime),
 	}
 	s.uploads = uploads{writerID: host.Random(), lastAnnex: w.tip.Load().BaseAnnexes}

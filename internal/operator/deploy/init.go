@@ -42,7 +42,7 @@ func Init(dir string, t *topology.Topology) (*profile.Profile, error) {
 		return nil, err
 	}
 	var undo func()
-	admin, err := create(dir, t, func(string) (c newCluster, err error) {
+	admin, err := create(dir, t, machineNames(t), func(string) (c newCluster, err error) {
 		c = newCluster{clusterMap: t.ClusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}
 		if c.issuer, err = pki.NewIssuer(time.Now()); err != nil {
 			return c, err
@@ -62,11 +62,8 @@ func Init(dir string, t *topology.Topology) (*profile.Profile, error) {
 // unfinishedDir holds a cluster until it is whole, so that a command that is killed leaves no machine that could be started.
 const unfinishedDir = ".unfinished"
 
-// create calls begin with the directory in which the machines' folders are being written.
-func create(dir string, t *topology.Topology, begin func(scratch string) (newCluster, error)) (*profile.Profile, error) {
-	if err := t.Complete(); err != nil {
-		return nil, err
-	}
+// create writes the folders of some machines of a complete topology. It calls begin with the directory in which they are being written.
+func create(dir string, t *topology.Topology, machines []string, begin func(scratch string) (newCluster, error)) (*profile.Profile, error) {
 	top, err := host.OpenDir(dir)
 	if err != nil {
 		return nil, err
@@ -76,7 +73,7 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 		return nil, err
 	}
 	defer lock.Close()
-	usable := append(machineNames(t), profile.AdminFile) // The admin's profile comes last, so where it exists, the cluster is whole.
+	usable := append(slices.Clone(machines), profile.AdminFile) // The admin's profile comes last, so where it exists, the cluster is whole.
 	names := append(caFiles(), usable...)
 	for _, name := range slices.Backward(names) {
 		if err := MustBeFree(filepath.Join(dir, name)); err != nil {
@@ -97,7 +94,7 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 	if err != nil {
 		return nil, err
 	}
-	admin, err := c.write(scratch, t)
+	admin, err := c.write(scratch, t, machines)
 	if err == nil && c.attempt != nil {
 		err = c.attempt.write(scratch)
 	}
@@ -142,17 +139,23 @@ func moveAll(from, to string, names []string) error {
 	return host.DirAt(to).SyncDir()
 }
 
-func (c newCluster) write(dir string, t *topology.Topology) (*profile.Profile, error) {
+func (c newCluster) writeMachines(dir string, t *topology.Topology, names []string) error {
+	var writers errgroup.Group
+	writers.SetLimit(16) // The writers mostly wait for fsync.
+	for role, m := range t.All {
+		if slices.Contains(names, m.Name) {
+			writers.Go(func() error { return c.writeMachine(filepath.Join(dir, m.Name), role, m) })
+		}
+	}
+	return writers.Wait()
+}
+
+func (c newCluster) write(dir string, t *topology.Topology, machines []string) (*profile.Profile, error) {
 	top, err := host.OpenDir(dir)
 	if err != nil {
 		return nil, err
 	}
-	var writers errgroup.Group
-	writers.SetLimit(16) // The writers mostly wait for fsync.
-	for role, m := range t.All {
-		writers.Go(func() error { return c.writeMachine(filepath.Join(dir, m.Name), role, m) })
-	}
-	if err := writers.Wait(); err != nil {
+	if err := c.writeMachines(dir, t, machines); err != nil {
 		return nil, err
 	}
 	ca, err := c.issuer.Disowning(c.clusterMap.ToDisown()) // A restore inherits removals.
@@ -183,6 +186,8 @@ type newCluster struct {
 	issuer     *pki.Issuer
 	clusterMap *pb.ClusterMap
 	rootKeys   seal.RootKeys
+	// commander is set in place of the map, for the folders of nodes that will fetch their shards.
+	commander string
 	// replacesAnchor is for an anchor's folder. One that replaces another has no records, and never the word of a development cluster.
 	replacesAnchor bool
 	// attempt is set by a restore. It is noted once every file has been written, so one that is missing afterwards has been moved into place.
@@ -204,7 +209,7 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 	case pki.Anchor:
 		f.Set = c.clusterMap.AnchorSetOf(m.Name)
 	default:
-		f.Map, f.RootKeys = c.clusterMap, c.rootKeys
+		f.Map, f.Commander, f.RootKeys = c.clusterMap, c.commander, c.rootKeys
 		if f.Signer, err = c.issue(pki.Signer, m.Name); err != nil {
 			return err
 		}
@@ -217,6 +222,9 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 		return err
 	}
 	defer lock.Close()
+	if c.commander != "" {
+		return nil
+	}
 	if role == pki.Node {
 		return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, c.clusterMap.LevelInUse())
 	}

@@ -19,7 +19,7 @@ import (
 func TestAnInitThatIsKilledLeavesNoMachineAndCanBeRunAgain(t *testing.T) {
 	dir, killed := t.TempDir(), t.TempDir()
 	layout := func() *topology.Topology { return topology.Loopback([]string{"127.0.0.1:1", "127.0.0.1:2"}, 1) }
-	_, err := create(dir, layout(), func(scratch string) (newCluster, error) {
+	_, err := create(dir, layout(), nil, func(scratch string) (newCluster, error) {
 		must.Do(os.MkdirAll(filepath.Join(scratch, "node-1"), 0o700))
 		for _, name := range []string{folder.ConfigFile, "leftover"} {
 			must.Do(os.WriteFile(filepath.Join(scratch, "node-1", name), nil, 0o600))

@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
+	"github.com/ledgerlock/ledgerlock/internal/operator/fetch"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -28,14 +30,20 @@ import (
 type Restore struct {
 	*rescue.RestorePlan
 	Evidence rescue.Evidence
+	// Fetched is set by Execute, if the nodes have fetched their own shards.
+	Fetched *fetch.Fetched
 
-	options   RestoreOptions
-	admin     *profile.Profile
-	rescuer   *rescue.Admin
-	source    rescue.Source
-	tag       string
-	rootKeys  seal.RootKeys
-	seedsLock io.Closer
+	options  RestoreOptions
+	admin    *profile.Profile
+	rescuer  *rescue.Admin
+	source   rescue.Source
+	tag      string
+	rootKeys seal.RootKeys
+	// lock is that of seedsDir, or of fetchingDir.
+	lock io.Closer
+	// note is that of the nodes which an earlier run has written, or nil. Orders are what the nodes have fetched.
+	note   *fetchNote
+	orders map[string]*pb.FetchOrder
 	// surveyed is the retention by which the source's censuses count the contents that stay dropped.
 	surveyed time.Duration
 	// places are maps with the addresses at which to look for the old clusters.
@@ -51,6 +59,8 @@ type RestoreOptions struct {
 	rescue.Statements
 	// Dir is where Execute will make the cluster. It is empty if the restore is only to be shown.
 	Dir string
+	// Fetch, unless it is nil, has the nodes read the source. Otherwise their folders carry the data.
+	Fetch *FetchOptions
 	// Request is the command's flags. Only a repeat with the same ones finishes a restore that was interrupted.
 	Request string
 	// RootKeysPath is a file with all the root keys that the backup needs.
@@ -72,7 +82,11 @@ type RestoreOptions struct {
 	Progress func(step string)
 }
 
-// PlanRestore verifies a source, gathers the other evidence, and decides. It changes no cluster and no record. The result must be closed.
+func (o *RestoreOptions) timeout() time.Duration {
+	return cmp.Or(o.Timeout, adminrecord.DefaultTimeout)
+}
+
+// PlanRestore verifies a source, unless the nodes will. It gathers the other evidence, and decides. It changes no cluster and no record. The result must be closed.
 func PlanRestore(ctx context.Context, admin *profile.Profile, rescuer *rescue.Admin, from rescue.Source, o RestoreOptions) (*Restore, error) {
 	if err := o.Topology.Complete(); err != nil {
 		return nil, err
@@ -81,6 +95,9 @@ func PlanRestore(ctx context.Context, admin *profile.Profile, rescuer *rescue.Ad
 	err := r.gather(ctx)
 	if err == nil {
 		err = r.decide()
+	}
+	if err == nil && o.Fetch != nil {
+		err = r.CheckFetchable(r.Evidence.Source)
 	}
 	if err != nil {
 		r.Close()
@@ -93,7 +110,7 @@ func (r *Restore) gather(ctx context.Context) (err error) {
 	e := &r.Evidence
 	e.Statements, e.CA, e.Old = r.options.Statements, r.admin.Credentials.CA, new(rescue.OldMachines)
 	_, e.SignedByNodes = r.source.(*rescue.Archive)
-	if e.Issuer, err = restoreIssuer(r.admin, r.tag, e.Rehearsal); err != nil {
+	if err := r.chooseIssuer(); err != nil {
 		return err
 	}
 	if r.rootKeys, err = profile.ParseSecret(r.options.RootKeysPath, folder.ParseRootKeys); err != nil {
@@ -105,10 +122,18 @@ func (r *Restore) gather(ctx context.Context) (err error) {
 	if err := r.readSource(ctx); err != nil {
 		return err
 	}
-	if err := r.readRecord(ctx); err != nil { // This follows the long reading, so that the claim is likely to succeed.
+	return r.lookAround(ctx) // This follows the long reading, so that the claim is likely to succeed.
+}
+
+// lookAround gathers the evidence that is not in the source.
+func (r *Restore) lookAround(ctx context.Context) error {
+	if err := r.readRecord(ctx); err != nil {
 		return err
 	}
-	r.places = append(rescue.Places(e.Source, e.Record), r.options.OldAddresses)
+	if err := r.checkTagIsUnused(); err != nil {
+		return err
+	}
+	r.places = append(rescue.Places(r.Evidence.Source, r.Evidence.Record), r.options.OldAddresses)
 	return r.lookForOld(ctx)
 }
 
@@ -125,10 +150,12 @@ func (r *Restore) readSource(ctx context.Context) (err error) {
 	if err := rescue.CheckWhole(e.Source); err != nil {
 		return err
 	}
-	if e.Censuses, err = r.verify(ctx); err != nil {
-		return err
+	if r.options.Fetch != nil {
+		err = r.readManifestOnly(ctx)
+	} else if e.Censuses, err = r.verify(ctx); err == nil {
+		err = rescue.CheckRanges(e.Source, e.Censuses)
 	}
-	if err := rescue.CheckRanges(e.Source, e.Censuses); err != nil {
+	if err != nil {
 		return err
 	}
 	e.SourceLog, err = rescue.AccessLogOf(r.source, e.Source)
@@ -182,7 +209,7 @@ func (r *Restore) readRecord(ctx context.Context) error {
 
 // openRecord reads the record in a place, or else in the one that the source names.
 func (r *Restore) openRecord(ctx context.Context, where string) (s *adminrecord.State, err error) {
-	if r.record, err = adminrecord.For(r.admin, r.Evidence.Source.Map, where, cmp.Or(r.options.Timeout, adminrecord.DefaultTimeout)); err != nil {
+	if r.record, err = adminrecord.For(r.admin, r.Evidence.Source.Map, where, r.options.timeout()); err != nil {
 		return nil, err
 	}
 	r.record.AnyCA = r.options.UseReplacedCA && !r.options.RecordIsLost // With both, the other CA's entries are given up.
@@ -194,6 +221,7 @@ func (r *Restore) openRecord(ctx context.Context, where string) (s *adminrecord.
 func (r *Restore) lookForOld(ctx context.Context) error {
 	if !r.Evidence.Rehearsal {
 		r.Evidence.Old = r.rescuer.FindOld(ctx, r.places...)
+		r.Evidence.Old.Running = slices.DeleteFunc(r.Evidence.Old.Running, r.isOwnNode)
 	}
 	return context.Cause(ctx)
 }

@@ -34,6 +34,7 @@ import (
 //  4. It names its cluster to the old anchors, where restores meet that share no record.
 //  5. The rest of the folders is written, with a note of the attempt. Only then do they appear.
 //
+// If the nodes fetch their own shards, restore_fetch.go takes the place of the first step.
 // A repeat finishes an attempt that has left its note. It begins any other afresh: a cluster that has never started has given up nothing.
 
 // MemoryWait is how long a restore watches the addresses of anchors that it can't retire. By then the memory of one that was only stopped has expired.
@@ -53,10 +54,26 @@ func (r *Restore) Execute(ctx context.Context) error {
 	}
 	t := r.options.Topology
 	t.Tag(r.tag)
-	_, err := create(r.options.Dir, t, func(scratch string) (newCluster, error) {
+	if err := t.Complete(); err != nil {
+		return err
+	}
+	machines := machineNames(t)
+	if r.options.Fetch != nil {
+		if err := r.fetch(ctx, c); err != nil {
+			return err
+		}
+		machines = namesOf(t.Anchors)
+	}
+	_, err := create(r.options.Dir, t, machines, func(scratch string) (newCluster, error) {
+		c.attempt = &Attempt{Tag: r.tag, Request: r.options.Request, Machines: machines, Rehearsal: r.Evidence.Rehearsal, Fetched: r.Fetched != nil}
+		c.announce = func() error { return c.attempt.announce(ctx, r.admin, r.record, r.options) }
 		err := r.prepare(ctx, &c, scratch)
 		return c, err
 	})
+	if err == nil && r.Fetched != nil {
+		r.Close()
+		err = os.RemoveAll(filepath.Join(r.options.Dir, fetchingDir))
+	}
 	return err
 }
 
@@ -89,28 +106,35 @@ func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) er
 		return err
 	}
 	log := r.Access.Restore(m, r.Backup.RootKey, pki.FirstAdminName, time.Now(), rehearsal)
+	if c.clusterMap = m; !rehearsal {
+		if err := r.takeOver(ctx, m, log, c.attempt); err != nil {
+			return err
+		}
+	}
+	if r.Fetched != nil {
+		return writeStart(scratch, &pb.FetchStart{Map: m, AccessLog: log, Orders: r.orders})
+	}
 	for _, node := range m.Nodes {
 		if err := accesslog.Seed(host.DirAt(filepath.Join(scratch, node.Name, folder.DataDir, folder.LogDir)), log); err != nil {
 			return err
 		}
 	}
-	if c.clusterMap = m; rehearsal {
-		return nil
-	}
+	return nil
+}
+
+// takeOver takes the third and the fourth step, and adds to the attempt what a repeat needs to know of them.
+func (r *Restore) takeOver(ctx context.Context, m *pb.ClusterMap, log [][]byte, attempt *Attempt) error {
 	if err := (enrolment.Notes{Admin: r.admin}).HandOn(filepath.Join(r.options.Dir, profile.AdminFile)); err != nil {
 		return err
 	}
 	if err := r.claim(ctx, m, log); err != nil {
 		return err
 	}
-	c.attempt = &Attempt{
-		Tag: r.tag, Request: r.options.Request, Machines: machineNames(t), Record: r.record.Place(),
-		StartsUnasked: t.Development, Unconfirmed: r.Access.NeedsConfirmation(), Successors: r.Successors,
-	}
+	attempt.Record, attempt.Successors = r.record.Place(), r.Successors
+	attempt.StartsUnasked, attempt.Unconfirmed = m.Settings.Development, r.Access.NeedsConfirmation()
 	for _, a := range r.Evidence.Old.Anchors {
-		c.attempt.Retired = append(c.attempt.Retired, a.AnchorInfo)
+		attempt.Retired = append(attempt.Retired, a.AnchorInfo)
 	}
-	c.announce = func() error { return c.attempt.announce(ctx, r.record) }
 	return r.nameSuccessor(ctx, m)
 }
 
@@ -255,6 +279,10 @@ type Attempt struct {
 	// Request is as in RestoreOptions.
 	Request  string   `json:"request"`
 	Machines []string `json:"machines"`
+	// Fetched says that its nodes have fetched their shards, and wait for the map in startFile.
+	Fetched bool `json:"fetched"`
+	// A rehearsal has none of the other fields.
+	Rehearsal bool `json:"rehearsal"`
 	// Record is the place that has its claim.
 	Record string `json:"record"`
 	// StartsUnasked says that its folders need no word.
@@ -277,8 +305,14 @@ func (a *Attempt) write(scratch string) error {
 var errUnfinishedReplaced = errors.New("a later restore has made another cluster meanwhile, in place of this one's: empty the directory")
 
 // announce comes just before the folders appear, and fails if another restore has replaced their cluster.
-func (a *Attempt) announce(ctx context.Context, record *adminrecord.Record) error {
-	_, err := record.Append(ctx, a.Tag, &pb.RecordEntry{Recovery: &pb.Recovery{StartsUnasked: a.StartsUnasked}})
+func (a *Attempt) announce(ctx context.Context, admin *profile.Profile, record *adminrecord.Record, o RestoreOptions) (err error) {
+	if a.Fetched { // This may wait for long, so the record is asked afterwards. The nodes can do nothing without their anchors.
+		err = startNodes(ctx, admin, o.Dir, o.Progress)
+	}
+	if err != nil || a.Rehearsal {
+		return err
+	}
+	_, err = record.Append(ctx, a.Tag, &pb.RecordEntry{Recovery: &pb.Recovery{StartsUnasked: a.StartsUnasked}})
 	if errors.Is(err, adminrecord.ErrReplaced) {
 		return errUnfinishedReplaced
 	}
@@ -304,26 +338,29 @@ func FinishRestore(ctx context.Context, admin *profile.Profile, rescuer *rescue.
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("the note of the interrupted restore in %s: %w", scratch, err)
-	case a.Record == "":
+	case a.Record == "" && !a.Rehearsal:
 		return nil, fmt.Errorf("release 0.5 was interrupted in a restore into %s: repeat it with that release, or empty that directory", dir)
 	case a.Request != o.Request:
 		return nil, fmt.Errorf("a restore into %s was interrupted once it had made its cluster: to finish it, repeat it with %s", dir, a.Request)
 	}
-	ending := rescue.Ending{Successors: a.Successors}
-	if rival := ending.Overtaken(rescuer.FindOld(ctx, &pb.ClusterMap{Anchors: a.Retired}), a.Tag); rival != "" {
-		return nil, errOvertaken(rival)
+	var record *adminrecord.Record
+	if !a.Rehearsal {
+		ending := rescue.Ending{Successors: a.Successors}
+		if rival := ending.Overtaken(rescuer.FindOld(ctx, &pb.ClusterMap{Anchors: a.Retired}), a.Tag); rival != "" {
+			return nil, errOvertaken(rival)
+		}
+		if record, err = adminrecord.For(admin, nil, a.Record, o.Timeout); err != nil {
+			return nil, err
+		}
+		record.AnyCA = o.UseReplacedCA
 	}
-	record, err := adminrecord.For(admin, nil, a.Record, o.Timeout)
-	if err != nil {
-		return nil, err
-	}
-	record.AnyCA = o.UseReplacedCA
-	if err := a.announce(ctx, record); err != nil {
+	o.Dir = dir
+	if err := a.announce(ctx, admin, record, o); err != nil {
 		return nil, err
 	}
 	moved := func(name string) bool { return MustBeFree(filepath.Join(scratch, name)) == nil }
 	if err := moveAll(scratch, dir, slices.DeleteFunc(slices.Concat(caFiles(), a.Machines, []string{profile.AdminFile}), moved)); err != nil {
 		return nil, err
 	}
-	return a, errors.Join(os.RemoveAll(scratch), os.RemoveAll(filepath.Join(dir, seedsDir)))
+	return a, errors.Join(os.RemoveAll(scratch), os.RemoveAll(filepath.Join(dir, seedsDir)), os.RemoveAll(filepath.Join(dir, fetchingDir)))
 }

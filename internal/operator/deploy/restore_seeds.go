@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,7 +40,7 @@ func (r *Restore) verify(ctx context.Context) ([]rescue.Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.seedsLock = lock
+	r.lock = lock
 	return pass.WriteSeeds(ctx, r.source, seeds)
 }
 
@@ -75,7 +76,17 @@ type NodeRoom struct {
 }
 
 // diskPerData allows for a node's seeds, the stores that it makes of them before it deletes those, their compactions, and its reserve.
-const diskPerData = 3
+// A node that fetches has no such seeds.
+const diskPerData, diskPerFetched = 3, 2
+
+// sizeOf is that of a part's data. Before it has been read, an archive's part is taken to have its hashes' share of the bytes.
+func (r *Restore) sizeOf(i int) int64 {
+	part := r.Evidence.Source.Parts[i]
+	if a, ok := r.source.(*rescue.Archive); ok && r.options.Fetch != nil {
+		return int64(float64(a.Bytes) * float64(part.Shard.Last-part.Shard.First) / math.MaxUint64)
+	}
+	return part.Bytes - r.dropped(i)
+}
 
 // Room estimates the space from the sizes of the source's parts.
 func (r *Restore) Room() (room Room) {
@@ -86,15 +97,19 @@ func (r *Restore) Room() (room Room) {
 			room.Dir += part.Bytes - r.dropped(i)
 		}
 	}
+	factor := int64(diskPerData)
+	if r.options.Fetch != nil {
+		room.Dir, factor = 0, diskPerFetched
+	}
 	shards := control.Place(m.Nodes, len(parts), int(m.Settings.Replicas))[1:]
 	for _, node := range m.Nodes {
 		var data int64
 		for i, shard := range shards {
 			if shard.MemberOn(node.Id) != nil {
-				data += parts[i].Bytes - r.dropped(i)
+				data += r.sizeOf(i)
 			}
 		}
-		room.Nodes = append(room.Nodes, NodeRoom{node.Name, data, diskPerData * data})
+		room.Nodes = append(room.Nodes, NodeRoom{node.Name, data, factor * data})
 	}
 	return room
 }
@@ -131,14 +146,18 @@ func (r *Restore) cutSeeds(ctx context.Context) (digests [][]byte, _ error) {
 
 // Close removes the files that only Execute needs.
 func (r *Restore) Close() {
-	if r.seedsLock != nil {
-		_ = r.seedsLock.Close()
+	if r.lock != nil {
+		_ = r.lock.Close()
 		_ = os.RemoveAll(filepath.Join(r.options.Dir, seedsDir)) // They only take room.
+		r.lock = nil
 	}
 }
 
 // placeSeeds puts each seed into the folders, in a directory, of the nodes that a new map gives its range to.
 func (r *Restore) placeSeeds(ctx context.Context, m *pb.ClusterMap, dir string) error {
+	if r.options.Fetch != nil {
+		return nil
+	}
 	for _, node := range m.Nodes {
 		path := filepath.Join(dir, node.Name, folder.DataDir, folder.LogDir)
 		log, err := host.OpenDir(path)

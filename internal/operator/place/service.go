@@ -96,12 +96,32 @@ func (s Service) Open(where string) (blob.Store, error) {
 	return &bucket{client: client, name: name, prefix: prefix, uploads: semaphore.NewWeighted(partsInFlight), testing: semaphore.NewWeighted(1)}, nil
 }
 
+var errNoCertificate = errors.New("it has no PEM certificate")
+
 func (s Service) transport() (*http.Transport, error) {
+	transport, err := newTransport(cmp.Or(s.silenceLimit, maxSilence))
+	if err != nil || s.CABundle == "" {
+		return transport, err
+	}
+	bundle, err := os.ReadFile(s.CABundle)
+	if !trustOnly(transport, bundle) {
+		return nil, fmt.Errorf("the CA bundle %s: %w", s.CABundle, cmp.Or(err, errNoCertificate))
+	}
+	return transport, nil
+}
+
+// trustOnly reports whether a bundle has any certificate.
+func trustOnly(transport *http.Transport, bundle []byte) bool {
+	transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+	return transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(bundle)
+}
+
+func newTransport(silenceLimit time.Duration) (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(true)
 	if err != nil {
 		return nil, err
 	}
-	dial, silenceLimit := transport.DialContext, cmp.Or(s.silenceLimit, maxSilence)
+	dial := transport.DialContext
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
@@ -110,12 +130,6 @@ func (s Service) transport() (*http.Transport, error) {
 		return watchedConn{conn, silenceLimit}, nil
 	}
 	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = silenceLimit/2, 64
-	if s.CABundle != "" {
-		bundle, err := os.ReadFile(s.CABundle)
-		if transport.TLSClientConfig.RootCAs = x509.NewCertPool(); !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(bundle) {
-			return nil, fmt.Errorf("the CA bundle %s: %w", s.CABundle, cmp.Or(err, errors.New("it has no PEM certificate")))
-		}
-	}
 	return transport, nil
 }
 

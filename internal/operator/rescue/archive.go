@@ -27,6 +27,12 @@ func (a *Archive) VerifyAccess(*pb.Backup) error { return nil }
 
 func (a *Archive) access(*pb.Backup) ([][]byte, error) { return a.changes, nil }
 
+// ReadAccess reads the access log alone, in place of a Verify.
+func (a *Archive) ReadAccess(ctx context.Context) (err error) {
+	a.changes, err = a.AccessLog(ctx)
+	return err
+}
+
 // rewind is needed because the followers go on while accept-loss is interrupted.
 func (a *Archive) rewind(ctx context.Context, b *pb.Backup, shard *pb.ShardInfo) (*pb.Backup, error) {
 	base, err := a.RewindTo(ctx, shard)
@@ -52,15 +58,19 @@ func (a *Archive) frames(ctx context.Context, part *pb.Part, visit Visitor) erro
 	return err
 }
 
-// Verify reads every segment, since each has pages of all parts. It also sets the parts' sizes.
+// Verify reads every segment, since any may have pages of a part. It also sets the parts' sizes.
 func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	wanted, byPlace := make([]archivedPart, len(p.Parts)), make([]*archivedPart, len(a.Backup.Parts))
+	var only []int
 	for i, part := range p.Parts {
 		header := &pb.Part{Cluster: part.Cluster, FirstEpoch: part.FirstEpoch, Shard: part.LogOf(), Log: part.Log, Current: part.Current}
 		wanted[i] = archivedPart{header: header, counter: store.NewCounter(), seedReader: seedReader{next: p.visitor(i)}}
-		byPlace[slices.Index(a.Backup.Parts, part)] = &wanted[i]
+		place := slices.Index(a.Backup.Parts, part)
+		if byPlace[place] = &wanted[i]; p.alone {
+			only = append(only, place)
+		}
 	}
 	if p.Retention > 0 {
 		for i, swept := range a.Swept(ctx) {
@@ -72,6 +82,7 @@ func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 	var changes [][]byte
 	report := p.meter("reading the archive")
 	err := a.Read(ctx, archive.Sink{
+		Only: only,
 		Rows: func(part int, rows []*pb.Transfer_Row) error {
 			if byPlace[part] == nil {
 				return nil

@@ -29,7 +29,7 @@ func (c *Census) keyrings() (taken []*pb.Keyring) {
 
 // RootKeys returns the IDs of all the root keys that a replica needs to go on from the part.
 func (c *Census) RootKeys() []string {
-	ids := slices.Clone(ledger.StateIn(c.Values).GetRewrap().GetRoots())
+	ids := slices.Concat(c.reportedRootKeys, ledger.StateIn(c.Values).GetRewrap().GetRoots())
 	for _, k := range c.keyrings() {
 		ids = append(ids, control.Root(k))
 	}

@@ -1,10 +1,13 @@
 package rescue
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -91,6 +94,34 @@ func (r *rowReader) nextFrame() error {
 		}
 	}
 	return nil
+}
+
+// pastContents passes over a part's contents, which the visitor stores. It returns the other rows, and the contents as they are read back.
+func (r *rowReader) pastContents(readBack func() (store.Rows, error)) (others, contents store.Rows, _ error) {
+	isOther := func(row *pb.Transfer_Row) bool {
+		_, isContents := store.EntryOfContents(row)
+		return !isContents
+	}
+	for !r.frame.End && !slices.ContainsFunc(r.rows, isOther) {
+		if err := r.nextFrame(); err != nil {
+			return nil, nil, err
+		}
+	}
+	stored, err := readBack()
+	unvisited, drained := slices.DeleteFunc(slices.Clone(r.rows), isOther), false
+	return r.next, func() (row *pb.Transfer_Row, err error) {
+		if !drained {
+			if row, err = stored(); !errors.Is(err, io.EOF) {
+				return row, err
+			}
+			drained = true
+		}
+		if len(unvisited) == 0 {
+			return nil, io.EOF
+		}
+		row, unvisited = unvisited[0], unvisited[1:]
+		return row, nil
+	}, err
 }
 
 // finish reads the file to its end.

@@ -45,22 +45,37 @@ type Pass struct {
 	Retention time.Duration
 	// visitors is nil, or has one for each part.
 	visitors []Visitor
+	// The rest is for a Planting. Count takes the place of Progress, and readBack is as for verifyFrames.
+	count    func(done, total int64)
+	readBack func(part int) (store.Rows, error)
+	// alone says that others check the rest of the source.
+	alone bool
 }
 
 // meter returns a function that reports how many bytes of a step are done, and the time left at the pace so far.
 func (p Pass) meter(step string) func(done, total int64) {
+	if p.count != nil {
+		return p.count
+	}
 	if p.Progress == nil {
 		return func(int64, int64) {}
 	}
 	began := p.Runtime.Elapsed()
 	return func(done, total int64) {
 		text := fmt.Sprintf("%s: %d of %d MiB", step, min(done, total)>>20, total>>20)
-		if total/100 < done && done < total { // The first few bytes say nothing of the pace.
-			left := (p.Runtime.Elapsed() - began).Seconds() * float64(total-done) / float64(done)
-			text += fmt.Sprintf(", about %s left", time.Duration(left+1)*time.Second)
+		if left := TimeLeft(p.Runtime.Elapsed()-began, done, total); left > 0 {
+			text += fmt.Sprintf(", about %s left", left)
 		}
 		p.Progress(text)
 	}
+}
+
+// TimeLeft goes by the pace so far, and is in whole seconds. It is 0 at the end, and for the first few bytes, which say nothing of the pace.
+func TimeLeft(elapsed time.Duration, done, total int64) time.Duration {
+	if done <= total/100 || done >= total {
+		return 0
+	}
+	return time.Duration(elapsed.Seconds()*float64(total-done)/float64(done)+1) * time.Second
 }
 
 func (p Pass) visitor(part int) Visitor {
@@ -114,9 +129,17 @@ func (s backupSource) frames(_ context.Context, part *pb.Part, visit Visitor) er
 // Verify has an error that names all parts that fail.
 func (s backupSource) Verify(ctx context.Context, p Pass) ([]Census, error) {
 	censuses, errs := make([]Census, len(p.Parts)), make([]error, len(p.Parts))
-	err := p.run(ctx, s.place, "verifying", 2, func(from backup.Place, i int) error {
+	reads := int64(2)
+	if p.readBack != nil {
+		reads = 1
+	}
+	err := p.run(ctx, s.place, "verifying", reads, func(from backup.Place, i int) error {
+		var readBack func() (store.Rows, error)
+		if p.readBack != nil {
+			readBack = func() (store.Rows, error) { return p.readBack(i) }
+		}
 		seed := seedReader{next: p.visitor(i)}
-		censuses[i], errs[i] = verifyFrames(p.Runtime, from, p.Parts[i], seed.visit)
+		censuses[i], errs[i] = verifyFrames(p.Runtime, from, p.Parts[i], seed.visit, readBack)
 		censuses[i].Seed = seed.sum
 		return context.Cause(ctx)
 	})

@@ -66,6 +66,8 @@ type Census struct {
 	unprovenFrom uint64
 	// thinner knows which of an archive's contents the cluster had dropped. It may be nil.
 	thinner *store.Thinner
+	// reportedRootKeys stand in for the keyrings of a part that a node has fetched.
+	reportedRootKeys []string
 	// onlyOwnRange is set for an archive's part, which unlike a parent's store has no rows of a child's range.
 	onlyOwnRange bool
 }
@@ -151,11 +153,12 @@ func (c *Census) countCommits() {
 func Verify(dir backup.Place, part *pb.Part) (Census, error) { return verify(dir, part, func() {}) }
 
 func verify(dir backup.Place, part *pb.Part, progress func()) (Census, error) {
-	return verifyFrames(nil, dir, part, func(*pb.Part, *pb.Transfer) error { progress(); return nil })
+	return verifyFrames(nil, dir, part, func(*pb.Part, *pb.Transfer) error { progress(); return nil }, nil)
 }
 
 // verifyFrames reads ahead on other goroutines, unless the runtime is nil.
-func verifyFrames(rt host.Runtime, dir backup.Place, part *pb.Part, visit Visitor) (census Census, err error) {
+// ReadBack, unless it is nil, returns the contents that the visitor has had so far. The file is then read only once.
+func verifyFrames(rt host.Runtime, dir backup.Place, part *pb.Part, visit Visitor, readBack func() (store.Rows, error)) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
 	census = newCensus()
 	if count := part.Unproven(); count > 0 {
@@ -166,23 +169,32 @@ func verifyFrames(rt host.Runtime, dir backup.Place, part *pb.Part, visit Visito
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)
 		}
 	}()
-	// The first reader hurries past the contents, to the records. The second hashes the file while those are compared.
-	var readers [2]*rowReader
-	digest := sha256.New()
-	for i, hash := range [...]io.Writer{io.Discard, digest} {
-		if readers[i], err = openRows(rt, dir, part, hash); err != nil {
-			return census, err
-		}
-		defer readers[i].close()
-	}
 	if len(part.Cluster) != len(pki.ClusterID{}) {
 		return census, backup.ErrDamaged
 	}
-	records, whole := readers[0], readers[1]
+	digest := sha256.New()
+	whole, err := openRows(rt, dir, part, digest)
+	if err != nil {
+		return census, err
+	}
+	defer whole.close()
 	whole.entry, whole.visit = census.countLogged, visit
-	records.visit = func(header *pb.Part, _ *pb.Transfer) error { return visit(header, new(pb.Transfer)) }
+	var records, contents store.Rows
+	if readBack != nil {
+		if records, contents, err = whole.pastContents(readBack); err != nil {
+			return census, err
+		}
+	} else { // A second reader hurries past the contents, to the records. The first hashes the file while those are compared.
+		ahead, err := openRows(rt, dir, part, io.Discard)
+		if err != nil {
+			return census, err
+		}
+		defer ahead.close()
+		ahead.visit = func(header *pb.Part, _ *pb.Transfer) error { return visit(header, new(pb.Transfer)) }
+		records, contents = ahead.next, whole.next
+	}
 	var decoder pb.RequestDecoder
-	census.Census, err = store.Check(records.next, whole.next, func(receipt *proof.Statement, encoded []byte) bool {
+	census.Census, err = store.Check(records, contents, func(receipt *proof.Statement, encoded []byte) bool {
 		request, err := decoder.Decode(encoded)
 		return err == nil && request.GetCommit() != nil && proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
 	})

@@ -30,6 +30,12 @@ import (
 // It returns nil once ctx has ended, and an error if the machine can't start or must stop.
 func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	f, err := folder.Read(path)
+	if errors.Is(err, folder.ErrAwaitsRestore) && !salvage {
+		if started, err := awaitRestore(ctx, path, f); !started {
+			return err
+		}
+		f, err = folder.Read(path)
+	}
 	if err != nil {
 		return err
 	}

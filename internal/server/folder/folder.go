@@ -50,6 +50,7 @@ type Folder struct {
 	NoDatagrams bool
 	Signer      *pki.Credentials
 	Map         *pb.ClusterMap
+	Commander   string // This is set in place of the map while the node awaits a restore (awaiting.go).
 	RootKeys    seal.RootKeys
 	formerRoots seal.RootKeys // These were in the folder earlier in this run.
 }
@@ -74,7 +75,9 @@ func (f *Folder) Write(path string) error {
 	if f.Credentials.Identity.Role == pki.Node {
 		files[SignerPrefix+CertificateFile] = profile.CertificatePEM(f.Signer.Certificate)
 		files[SignerPrefix+keyFile] = profile.KeyPEM(f.Signer.Key)
-		if files[MapFile], err = asJSON.Marshal(f.Map); err != nil {
+		if f.Commander != "" {
+			files[commanderFile] = []byte(f.Commander + "\n")
+		} else if files[MapFile], err = asJSON.Marshal(f.Map); err != nil {
 			return err
 		}
 	}
@@ -106,7 +109,7 @@ func Read(path string) (f *Folder, err error) {
 	case f.Credentials.Identity.Role == pki.Anchor:
 		f.Set, err = readSet(path, f.Credentials.Identity.Name)
 	default:
-		f.Map, err = readMap(filepath.Join(path, MapFile))
+		err = f.readMapOrCommander(path)
 	}
 	return f, err
 }

@@ -30,6 +30,8 @@ type Thinner struct {
 	untilMillis int64
 	// stays has the size of each object's last contents before the end, and of those whose receipts have yet to come.
 	stays map[position]int32
+	// dropped, unless it is nil, is told of each row as soon as it is known to be left out.
+	dropped func(at position, size int32)
 }
 
 // NewThinner drops what was replaced both before a position that a store had swept, and before a date. So a wrong date drops nothing early.
@@ -57,7 +59,11 @@ func (t *Thinner) follow(r *Found) {
 		t.end = min(t.end, r.position)
 	}
 	if r.isLink() && r.position < t.end {
-		t.Bytes += int64(t.stays[r.previous])
+		size := t.stays[r.previous]
+		if size > 0 && t.dropped != nil {
+			t.dropped(r.previous, size)
+		}
+		t.Bytes += int64(size)
 		delete(t.stays, r.previous)
 	}
 }

@@ -30,6 +30,14 @@ func (c *cluster) restoreThinly(u unpacked, retention time.Duration) {
 }
 
 func TestContentsStayDroppedOnlyIfTheClusterHadDroppedThem(t *testing.T) {
+	contentsStayDropped(t, func(c *chronicle, _ *vault, u unpacked, retention time.Duration) { c.restoreThinly(u, retention) })
+}
+
+func TestNodesThatFetchDropOnlyWhatTheClusterHadDropped(t *testing.T) {
+	contentsStayDropped(t, (*chronicle).fetchThinly)
+}
+
+func contentsStayDropped(t *testing.T, restore func(*chronicle, *vault, unpacked, time.Duration)) {
 	const retention, lag = 20 * time.Second, 25 * time.Second // A sweep may be so late.
 	for _, scene := range []struct{ kept, asked time.Duration }{
 		{retention, retention},
@@ -46,7 +54,7 @@ func TestContentsStayDroppedOnlyIfTheClusterHadDroppedThem(t *testing.T) {
 			c.RunFor(3 * time.Second)
 		}
 		u, lasts := v.read(), max(scene.kept, scene.asked)
-		c.restoreThinly(u, scene.asked)
+		restore(c, v, u, scene.asked)
 		k, dropped, replaced := c.newClient(), 0, map[string]time.Time{}
 		for i := len(c.all) - 1; i >= 0; i-- {
 			version := c.all[i]

@@ -1,0 +1,348 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/operator/fetch"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+var commanderID = pki.Identity{Role: pki.Admin, Name: "restore-tag"}
+
+// fetchers are the nodes of a restore that fetch their own shards, with the desk that commands them.
+type fetchers struct {
+	*chronicle
+	vault    *vault
+	desk     *desk
+	machines *pb.ClusterMap
+	servers  []*server
+	// saved has the map in each node's folder, and reads counts how often each has opened each object.
+	saved map[*server]*pb.ClusterMap
+	reads map[*server]map[string]int
+}
+
+// fetchPlan is what a command has made of the source.
+type fetchPlan struct {
+	*pb.FetchStart
+	fetched *fetch.Fetched
+}
+
+func (c *chronicle) newFetchers(v *vault, count int) *fetchers {
+	f := &fetchers{
+		chronicle: c, vault: v, desk: c.newDesk(), machines: &pb.ClusterMap{Settings: c.layout.Settings.CloneVT()},
+		saved: map[*server]*pb.ClusterMap{}, reads: map[*server]map[string]int{},
+	}
+	f.machines.Settings.Replicas = 3
+	anchors := []string{"anchor-1-tag", "anchor-2-tag", "anchor-3-tag"}
+	for _, name := range anchors {
+		f.machines.Anchors = append(f.machines.Anchors, &pb.AnchorInfo{Name: name, Address: name})
+	}
+	for i := range count {
+		info := &pb.NodeInfo{Name: fmt.Sprint("node-", i, "-tag"), Address: string(rune('a' + i)), Anchors: anchors}
+		s := c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, f.serve)
+		s.Name, f.reads[s] = info.Address, map[string]int{}
+		must.Do(s.store.MkdirAll("store", 0o700))
+		f.machines.Nodes, f.servers = append(f.machines.Nodes, info), append(f.servers, s)
+	}
+	each(c.servers(), (*server).kill)
+	each(f.servers, (*server).start)
+	return f
+}
+
+// serve is `ledgerlock serve` on a folder that may have no map yet.
+func (f *fetchers) serve(s *server, p *machine.Process) error {
+	if f.saved[s] == nil {
+		must.Do(s.store.MkdirAll("store", 0o700))
+		top := must.Get(s.store.OpenDir(""))
+		must.Do(errors.Join(top.Sync(), top.Close()))
+		n := &fetch.Node{
+			Runtime: p, Listener: p.Listen(s.Name), Logger: quiet, Commander: commanderID.Name, LogDir: p.Dir(s.disk),
+			Stores: store.Config{FS: s.store, Dir: "store", Tune: s.tuneStore},
+			Links: func([]byte) (fetch.LinkReader, error) {
+				return linksTo{objects.Unreliable(p, f.vault.store, &objects.Conditions{Delay: 20 * time.Millisecond}), f.reads[s]}, nil
+			},
+			RootKeys: func() []string { return nil },
+			SaveMap:  func(m *pb.ClusterMap) error { f.saved[s] = m; return nil },
+		}
+		if started, err := n.Run(p.Context()); !started {
+			return err
+		}
+	}
+	return f.nodeMain(f.saved[s], f.saved[s].NodeNamed(s.identity.Name))(s, p)
+}
+
+// linksTo takes an object's name for its link.
+type linksTo struct {
+	store backup.Store
+	reads map[string]int
+}
+
+func (l linksTo) Open(ctx context.Context, link func() (string, error)) (io.ReadCloser, error) {
+	name, err := link()
+	if err != nil {
+		return nil, err
+	}
+	l.reads[name]++
+	return l.store.Open(ctx, name)
+}
+
+func (f *fetchers) command(p *machine.Process) fetch.Command {
+	return fetch.Command{
+		Runtime: p, Network: p, Progress: func(string) {}, Source: f.vault.store,
+		Link: func(_ context.Context, name string) (string, error) { return name, nil },
+	}
+}
+
+// plan reads only the manifest and the access log, of an archive up to a segment if one is named.
+func (f *fetchers) plan(upTo string, retention time.Duration) *fetchPlan {
+	plan := &fetchPlan{FetchStart: new(pb.FetchStart)}
+	must.Equal(f.t, true, f.desk.Do(commanderID, patience, func(p *machine.Process) {
+		source := rescue.BackupIn(backup.InStore(p.Context(), f.vault.store, ""))
+		if upTo != "" {
+			a := &rescue.Archive{Base: must.Get(archive.OpenAt(p.Context(), p, f.vault.store, f.issuer.CA, upTo))}
+			must.Do(a.ReadAccess(p.Context()))
+			source = a
+		}
+		b := must.Get(source.Load())
+		access := must.Get(rescue.MergeAccess(b.CloneVT(), must.Get(rescue.AccessLogOf(source, b)), nil, register.NewTable()))
+		access.Proven, plan.Map = true, must.Get(rescue.Restored(b, f.machines, p.Now()))
+		plan.AccessLog = access.Restore(plan.Map, b.RootKey, adminID.Name, p.Now(), false)
+		plan.Orders = rescue.Orders(p.Context(), source, b, plan.Map, retention.Milliseconds())
+	}))
+	return plan
+}
+
+// despite repeats a command until it ends by itself. First it strikes so many times, each a random number of steps after the last.
+func (f *fetchers) despite(faults, steps int, command func(*machine.Process) error) (err error) {
+	ended := false
+	start := func() *machine.Process {
+		return f.desk.Start(commanderID, func(p *machine.Process) { err, ended = command(p), true })
+	}
+	running := start()
+	for ; faults > 0 && !ended; faults-- {
+		until := f.Steps() + f.Rand.IntN(steps)
+		f.RunUntil(patience, func() bool { return ended || f.Steps() >= until })
+		switch s := f.servers[f.Rand.IntN(len(f.servers))]; f.Rand.IntN(5) {
+		case 0:
+			s.restart()
+		case 1, 2:
+			s.losePower()
+		case 3:
+			f.Sever(s.Machine)
+		case 4:
+			if running.Kill(); !ended {
+				running = start()
+			}
+		}
+	}
+	must.Equal(f.t, f.RunUntil(10*time.Minute, func() bool { return ended }), true)
+	return err
+}
+
+func (f *fetchers) fetch(plan *fetchPlan, faults int) error {
+	return f.despite(faults, 600, func(p *machine.Process) (err error) {
+		plan.fetched, err = f.command(p).Fetch(p.Context(), plan.Map, plan.Orders)
+		return err
+	})
+}
+
+// begin gives the nodes their map, and starts the anchors.
+func (f *fetchers) begin(plan *fetchPlan, faults int) {
+	for i, shard := range plan.fetched.Shards {
+		plan.Map.Shards[i+1].Loss.Seed = shard.Seed
+	}
+	must.Do(f.despite(faults, 40, func(p *machine.Process) error { return f.command(p).Start(p.Context(), plan.FetchStart) }))
+	f.layout, f.nodes, f.anchors = plan.Map, f.servers, nil
+	f.a, f.b, f.c = f.nodes[0], f.nodes[1], f.nodes[2]
+	for _, info := range plan.Map.Anchors {
+		anchor := f.newServer(pki.Identity{Role: pki.Anchor, Name: info.Name}, serveAnchor)
+		anchor.register(plan.Map)
+		anchor.start()
+		f.anchors = append(f.anchors, anchor)
+	}
+}
+
+// takenEverywhere fails unless every replica has begun from its own node's store, and none has had to copy a peer.
+func (f *fetchers) takenEverywhere(plan *fetchPlan) {
+	for _, s := range f.servers {
+		for _, shard := range plan.Orders[s.identity.Name].Shards {
+			dir := fmt.Sprint("store/shard-", shard.Id)
+			copied := must.Get(store.Open(store.Config{FS: s.save().store, Dir: dir, Logger: quiet, Elapsed: f.Now, Tune: s.tuneStore}))
+			must.Equal(f.t, copied.Stored().Index, shard.Part.Log.StoreIndex)
+			must.Do(copied.Close())
+		}
+	}
+}
+
+// busyChronicle commits, splits and changes its register while an archiver follows.
+func busyChronicle(t *testing.T) (*chronicle, *vault) {
+	c := newChronicle(t, withShards(4))
+	for range 3 {
+		c.put(c.Rand.Perm(len(c.verdicts))...)
+	}
+	v := c.newVault()
+	a := v.follow(smallPages)
+	for round := range 4 {
+		if c.put(c.Rand.Perm(len(c.verdicts))[:10]...); round == 1 {
+			c.change(&pb.MapChange{Split: 1 + c.Rand.Uint32N(4)})
+		}
+		c.retainContents(time.Duration(1000+round) * time.Hour)
+		c.RunFor(c.Between(0, 3*time.Second))
+	}
+	c.RunFor(patience)
+	a.Kill()
+	return c, v
+}
+
+// backedUpChronicle has a store in which some shards have all their commits in their logs, and others have checkpoints.
+func backedUpChronicle(t *testing.T) (*chronicle, *vault) {
+	c, _ := busyChronicle(t)
+	c.sizes.Checkpoint = 40 << 10
+	each(c.nodes, (*server).restart)
+	c.put(c.Rand.Perm(len(c.verdicts))...)
+	c.RunFor(patience)
+	c.put(c.Rand.Perm(len(c.verdicts))[:8]...)
+	v := c.newVault()
+	must.Do(c.newDesk().run(func(ctx context.Context, _ *machine.Process, admin *rescue.Admin) error {
+		_, err := admin.Backup(ctx, backup.InStore(ctx, v.store, ""), rescue.Scope{})
+		return err
+	}))
+	return c, v
+}
+
+// Each object of a source is altered or deleted in turn, while nodes and the command are killed. Only the mended source may be verified.
+func TestNodesFetchTheirShardsThroughKillsAndNameWhatIsAltered(t *testing.T) {
+	for name, count := range map[string]int{"an archive, 3 nodes": 3, "an archive, 5 nodes": 5, "a backup, 3 nodes": 3, "a backup, 5 nodes": 5} {
+		t.Run(name, func(t *testing.T) {
+			setUp, upTo := backedUpChronicle, ""
+			if strings.Contains(name, "archive") {
+				setUp = busyChronicle
+			}
+			c, v := setUp(t)
+			if strings.Contains(name, "archive") {
+				upTo = v.read().Name
+			}
+			f := c.newFetchers(v, count)
+			plan := f.plan(upTo, 0)
+			names := slices.DeleteFunc(v.names(), func(name string) bool { return name == backup.Manifest || name == rescue.AccessFile })
+			c.Rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+			for _, name := range names[:min(len(names), 12)] {
+				sound := v.object(name)
+				v.replace(name, damaged(c, sound))
+				failure, reported := errors.AsType[*fetch.NodeError](f.fetch(plan, 3))
+				if !reported || !strings.Contains(failure.Failure, name) {
+					t.Fatalf("%s is damaged, and the command got: %v", name, failure)
+				}
+				v.replace(name, sound)
+				each(f.servers, func(s *server) { s.restore(c.empty()) }) // One that had no need of it may have finished.
+			}
+			must.Do(f.fetch(plan, 40))
+			f.begin(plan, 10)
+			f.takenEverywhere(plan)
+			c.lacksExactly(nil)
+			c.put(c.Rand.Perm(len(c.verdicts))...)
+		})
+	}
+}
+
+// damaged returns an object with one bit changed, or cut short, or nil.
+func damaged(c *chronicle, sound []byte) []byte {
+	switch data, at := slices.Clone(sound), len(sound)-1-c.Rand.IntN(min(len(sound), 200)); c.Rand.IntN(3) {
+	case 0:
+		data[at] ^= 1 << c.Rand.IntN(8)
+		return data
+	case 1:
+		return data[:at]
+	}
+	return nil
+}
+
+func TestANodeReadsOnlyItsOwnAnnexesAndEachOfThemOnce(t *testing.T) {
+	c := newChronicle(t, withShards(7))
+	for range 12 {
+		c.put(c.Rand.Perm(len(c.verdicts))...)
+	}
+	v := c.newVault()
+	v.follow(smallPages)
+	c.RunFor(patience)
+	f := c.newFetchers(v, 6)
+	plan := f.plan(v.read().Name, 0)
+	must.Do(f.fetch(plan, 0))
+	annexes, read := v.annexes("base-"), 0
+	for _, s := range f.servers {
+		for _, name := range annexes {
+			if read += f.reads[s][name]; f.reads[s][name] > 2 { // Opening the archive reads the one that has the map.
+				t.Errorf("%s has read %s %d times", s.Name, name, f.reads[s][name])
+			}
+		}
+	}
+	if len(annexes) < 30 || read > len(annexes)*4 { // Each shard is on three of the six.
+		t.Errorf("six nodes have read %d annexes %d times", len(annexes), read)
+	}
+	f.begin(plan, 0)
+	c.lacksExactly(nil)
+}
+
+// The admin first restores up to an earlier segment. One node's disk then goes back to that, after it has verified the later one.
+func TestANodeStartsWithNoStoresButThoseOfItsMap(t *testing.T) {
+	c := newChronicle(t)
+	v := c.newVault()
+	v.follow(smallPages)
+	early := v.read().Name
+	c.put(c.Rand.Perm(len(c.verdicts))...)
+	c.RunFor(patience)
+	f := c.newFetchers(v, 3)
+	late, first := f.plan(early, 0), f.plan(v.read().Name, 0)
+	must.Do(f.fetch(first, 0))
+	stale := f.servers[0].save()
+	must.Do(f.fetch(late, 0))
+	f.servers[0].restore(stale)
+	f.begin(late, 0)
+	must.Equal(t, len(must.Get(f.servers[0].store.List("store"))), 0)
+	must.Equal(t, f.RunUntil(patience, func() bool { return f.servers[0].hasJoined(late.Map.Shards[1].Id) }), true)
+	f.b.kill()
+	k := c.newClient()
+	must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(0)) }).Version, 1)
+}
+
+func TestOnlyItsOwnRestoreCommandsANodeThatFetches(t *testing.T) {
+	c := newChronicle(t)
+	v := c.newVault()
+	v.follow(keepAll)
+	f := c.newFetchers(v, 3)
+	plan := f.plan(v.read().Name, 0)
+	for _, stranger := range []pki.Identity{adminID, {Role: pki.Admin, Name: commanderID.Name, Named: true}} {
+		var step string
+		ended := f.desk.Do(stranger, patience, func(p *machine.Process) {
+			command := f.command(p)
+			command.Progress = func(text string) { step = text }
+			_ = command.Start(p.Context(), plan.FetchStart)
+		})
+		must.Equal(t, !ended && strings.Contains(step, "waits for its restore") && len(f.saved) == 0, true)
+	}
+}
+
+// fetchThinly is restoreThinly, by the nodes themselves.
+func (c *chronicle) fetchThinly(v *vault, u unpacked, retention time.Duration) {
+	f := c.newFetchers(v, 3)
+	plan := f.plan(u.Name, retention)
+	must.Do(f.fetch(plan, 0))
+	f.begin(plan, 0)
+}
