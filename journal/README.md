@@ -139,7 +139,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [archive](archive.md): One signed chain of pages, and what can be hidden from it.
 - [buckets](buckets.md): Objects that are only created, and writes whose replies were lost.
 - [restoring-an-archive](restoring-an-archive.md): What the admin is told, and what the test of a total loss found.
-- [restoring-in-parallel](restoring-in-parallel.md): A design, not built, in which each new node fetches its own shards.
+- [restoring-in-parallel](restoring-in-parallel.md): Each new node of a restore fetches and verifies its own shards.
 - [what-a-salvage-reads](what-a-salvage-reads.md): Every place in which a salvage looks for data.
 - [archive-throughput](archive-throughput.md): Reading a shard ahead, annexes, compression, and the reader's memory.
 - [one-decision-for-a-restore](one-decision-for-a-restore.md): A restore as gathering, deciding and executing, and the ceiling on IDs.

@@ -1,7 +1,5 @@
 # Restoring in parallel
 
-This is a design. Nothing of it is built.
-
 ## The problem
 
 One machine reads the archive twice, once for the plan and once to confirm it. It writes seeds, rewrites them without dropped contents, and an admin copies them. Each replica then reads its seed twice more.

@@ -29,3 +29,13 @@ func TestAFirstStartIsRepeatedOnlyForLivesThatWouldRememberIt(t *testing.T) {
 	upgraded := must.Get(Fold([]*Entry{{RecordEntry: &pb.RecordEntry{Number: 1, Origin: pb.RecordEntry_UPGRADE}}}))
 	must.Equal(t, upgraded.CheckStart(lives(1, 2, 3)), ErrStartedBefore)
 }
+
+func TestOnlyTheLastClaimOfARepeatedRestoreCounts(t *testing.T) {
+	s := must.Get(Fold([]*Entry{{RecordEntry: &pb.RecordEntry{Number: 1, Origin: pb.RecordEntry_INIT}}}))
+	for index := range uint64(2) {
+		must.Do(s.Apply(&pb.RecordEntry{Serving: new("abcdef"), Recovery: &pb.Recovery{Restore: &pb.Recovery_Restore{Cuts: []*pb.HistoryCut{{Index: index}}}}}))
+	}
+	clusters := must.Get(s.Clusters())
+	must.Equal(t, len(clusters), 2)
+	must.Equal(t, FindCluster(clusters, "abcdef").Cuts[0].Index, 1)
+}

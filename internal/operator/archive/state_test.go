@@ -136,3 +136,29 @@ func TestAPageThatWasReadAheadFollowsOnlyItsOwnHistory(t *testing.T) {
 	must.Equal(t, ahead(10, 21, "rolled back", false), false)
 	must.Equal(t, ahead(10, 20, "ours", true), false) // Entry 20 may have replaced a head, whose contents an earlier page then lacks.
 }
+
+// Such a reader passes over the other ranges, and so can only require that they account for what it does not see.
+func TestAReaderOfSomeRangesChecksThoseAndTheControlGroup(t *testing.T) {
+	const half = 1 << 63
+	state := func() *pb.ArchiveState {
+		s := emptyTip(baseID{}, half).state
+		s.KeyGeneration, s.Confirmation = 5, &pb.ControlPage_Confirmation{AskedMs: 1}
+		return s
+	}
+	for name, test := range map[string]struct {
+		change func(header *pb.ArchiveState)
+		agrees bool
+	}{
+		"another range":      {func(h *pb.ArchiveState) { h.Ranges[1].Position.Next = 9 }, true},
+		"a later generation": {func(h *pb.ArchiveState) { h.KeyGeneration++ }, true},
+		"its own range":      {func(h *pb.ArchiveState) { h.Ranges[0].Position.Next = 9 }, false},
+		"a wider range":      {func(h *pb.ArchiveState) { h.Ranges[1].Position.First-- }, false},
+		"an early key":       {func(h *pb.ArchiveState) { h.KeyGeneration-- }, false},
+		"a later time":       {func(h *pb.ArchiveState) { h.Confirmation.AskedMs++ }, false},
+	} {
+		header := state()
+		if test.change(header); (spans{0, half - 1}).agree(header, state()) != test.agrees {
+			t.Errorf("a header with %s: want %t", name, test.agrees)
+		}
+	}
+}

@@ -322,6 +322,23 @@ func TestANodeStartsWithNoStoresButThoseOfItsMap(t *testing.T) {
 	must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(0)) }).Version, 1)
 }
 
+func TestAReplicaWhoseFetchedStoreIsGoneCopiesItsPeers(t *testing.T) {
+	c := newChronicle(t)
+	v := c.newVault()
+	v.follow(keepAll)
+	f := c.newFetchers(v, 3)
+	plan := f.plan(v.read().Name, 0)
+	must.Do(f.fetch(plan, 0))
+	first := f.servers[0]
+	first.kill()
+	must.Do(first.store.RemoveAll("store"))
+	first.start()
+	f.begin(plan, 0)
+	must.Equal(t, f.RunUntil(patience, func() bool { return first.hasJoined(plan.Map.Shards[1].Id) }), true)
+	c.RunFor(patience) // The lead goes to that node.
+	c.lacksExactly(nil)
+}
+
 func TestOnlyItsOwnRestoreCommandsANodeThatFetches(t *testing.T) {
 	c := newChronicle(t)
 	v := c.newVault()
