@@ -70,7 +70,7 @@ func TestNodesFetchFromABucketAndOnlyThenIsTheOldClusterEnded(t *testing.T) {
 	// Only the nodes read this body, unless a change of the map has happened to go into it.
 	sound := read(segment)
 	check(t, os.WriteFile(segment, append(slices.Clone(sound[:len(sound)-1]), ^sound[len(sound)-1]), 0o600))
-	admin.run(failed, restore...).says(filepath.Base(segment)+": it has been altered")
+	admin.run(failed, restore...).says(filepath.Base(segment) + ": it has been altered")
 	check(t, os.WriteFile(segment, sound, 0o600))
 	for i, node := range nodes { // The others may still be at work on what was altered.
 		if check(t, node.Kill()); i < 2 {
