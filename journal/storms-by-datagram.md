@@ -67,6 +67,38 @@ The victims fare alike either way, since both wait for their next try. The other
 | `NewID` does not ask a node that was heard within 10 s | The fault scenarios made 1.8 requests for each commit, against 1.0 over TLS. They made 1.2 with it. We took it out again, since such an ID [could be below a new floor](bugs/write-just-after-a-loss-stays-unknown.md). Victims now mint their IDs before the cut. |
 | An agent's polls count as contact | A wave does not excuse an agent that waits for its time to connect. A poll is recorded as a connection that the node has ended, which needed no new state. |
 
+## Watches beside heads
+
+`watchers-return` reached only half the rate of `fleet-return`. In a profile of the nodes in its first 2.5 s, the event loops took 23% of the time, handshakes 22%, accepting and closing 8%, and signs of life 4%. Four handshakes in five were given up.
+
+| Cause | Change |
+|---|---|
+| A second's worth of watches could connect at once, and the next followed at the full pace. Where nodes share cores, each also counts them all as its own. | Only a hundred come at once, and a crowd's first seconds get a share of the pace. |
+| A client no longer counted against the room once its time had come, though it was still in its handshake. So the node filled up, turned the rest away, and they tried again. | It counts until it has connected. |
+| A watch on a silent connection kept the client dialing, with no time from any node. | It goes on by datagram, and asks like any other. |
+
+Returning agents did not try TLS first, and the test of dead connections took under 5%.
+
+| 12,000 appliances, 2 server cores, 8 for the load, MTU 1,500 | Half, 99%, all | Handshakes each, and given up | Nodes' core-seconds |
+|---|--:|--:|--:|
+| Before | 1.07, 2.17, 5.27 s | 1.10, 0.95 | 8.3 |
+| With the three changes | 0.69, 1.39, 2.00 s | 0.08, 0.01 | 3.4 |
+
+These are single runs on a quiet VM. On a busy machine with 8,000 appliances, the first two changes alone took 99% from 2.6 s to 2.0, and the handshakes from 1.21 to 0.24.
+
+## The median before the fault
+
+Before its outage, `fleet-return` had a median of 18 to 22 ms on two cores, where 0.5 had 3.9. We had blamed first calls. But the median stayed the same for 9 s, and **the cause is [the rounds](one-rule-for-rounds.md).**
+
+| 24,000 clients, 500 commits/s, three nodes and three anchors on 2 cores | p50, in three windows of 3 s | The nodes' cores |
+|---|--:|--:|
+| Datagrams | 19.2, 19.0, 20.1 ms | 0.75 |
+| TLS | 14.7, 14.3, 14.9 ms | 0.71 |
+| Datagrams, with the round held at 0 | 4.6, 4.2, 5.1 ms | 1.06 |
+
+A node gathers work unless it has a whole core to spare, and there each has only two thirds of one. By that rule we estimate its round at 7 ms.
+An idle client without a connection meets it three times: for `NewID`, for its keys and for the commit.
+
 ## A network that is short of packets
 
 We ran `fleet-return --clients 6000 --rate 20` in a network namespace whose loopback passes 8,000 packets a second, and queues 4,000, as [before](packets-of-a-crowd.md). The machine was very busy, and three runs shared it at a time.
@@ -88,6 +120,6 @@ Their new connections had no priority until the handshake had ended, so their te
 - **That the victims of a storm were in doubt.** Nine in ten had sent nothing: `NewID` waited a second for its ping, and by then the client had forgotten its keys. We blamed the keys twice, and fetched them before the cut in two ways, before we counted the requests.
 - **That a call back follows the reply that closed the gate.** Both can leave in one turn, and change places. The gate then stayed closed for three times the caller's patience.
 
-## Not tried
+## Not shipped
 
-A ticket on a new TCP connection has not been built. It would bring a watch back for about 32 µs in place of a handshake, but watches already return in a quarter of their 3 minutes.
+A ticket on a new TCP connection [lost the comparison](tickets-on-tcp.md).

@@ -24,7 +24,10 @@ func openPorts(t *testing.T, listen string, n int) (ports []Port, number string)
 		t.Skipf("this machine can't listen on %s: %v", listen, err)
 	}
 	t.Cleanup(func() { _ = l.Close() })
-	ports = must.Get(l.OpenPorts(n))
+	if ports, err = l.OpenPorts(n); errors.Is(err, unix.EADDRINUSE) { // The system has chosen a number that was free only for TCP.
+		return openPorts(t, listen, n)
+	}
+	must.Do(err)
 	for _, p := range ports {
 		t.Cleanup(p.Close)
 	}
