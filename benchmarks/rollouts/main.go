@@ -78,6 +78,10 @@ func main() {
 		r.timeWaves(ctx, names[:min(*online, *objects)], newID)
 		return
 	}
+	if *exporter > 0 {
+		r.timeExporter(ctx, names, newID())
+		return
+	}
 	if *approved {
 		r.timeApproved(names, newID)
 		return
