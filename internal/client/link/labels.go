@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
@@ -62,7 +63,9 @@ func NamesThatFit(names []string) (count int) {
 
 func (p *Pool) addLabels(ctx context.Context, call *pb.LabelsCall, to *label.Directory) (*pb.LabelPage, error) {
 	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_Labels{Labels: call}})
-	if err != nil {
+	if reply.GetDetail() == pb.UnknownCall {
+		return nil, fmt.Errorf("%w: labels need feature level %d: %s", ErrInvalid, pb.Level4, pb.HowToUpgrade)
+	} else if err != nil {
 		return nil, err
 	}
 	page := reply.Labels

@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// factory is an admin whose appliances race for a few names and uses through the storm, and then renew.
+// factory is an admin whose appliances race for a few names and uses through the storm, and then renew or are replaced.
 type factory struct {
 	tokens  []*factoryToken
 	holders map[string]*joiner // These have been given their names, in lower case.
@@ -33,6 +33,8 @@ type factoryToken struct {
 type joiner struct {
 	name              string
 	revoking, revoked bool // An admin has asked for that, and has been told that it is done.
+	// successor is the appliance that is to replace it, if any.
+	successor *joiner
 }
 
 // startFactory does so in one seed of four.
@@ -60,8 +62,16 @@ func (s *sim) manufacture(ctx context.Context, a *admin.Client) {
 	const maxTokens = 4
 	f, name := s.factory, func() string { return fmt.Sprint(pick(s, "unit-", "UNIT-"), s.Rand.IntN(5)) }
 	switch j := f.holders[name()]; {
-	case j != nil && s.Chance(0.5):
+	case j != nil && j.successor == nil && s.Chance(0.5):
+		j.successor = &joiner{name: j.name, revoking: j.revoking}
 		j.revoking = true
+		if secret, _, err := a.CreateToken(ctx, admin.TokenTerms{Names: []string{j.name}, Replace: true, ValidFor: 3 * time.Second}); err == nil {
+			s.startSuccessor(j, secret)
+		}
+	case j != nil && s.Chance(0.5):
+		if j.revoking = true; j.successor != nil {
+			j.successor.revoking = true
+		}
 		j.revoked = a.Revoke(ctx, j.name) == nil || j.revoked
 	case len(f.holders) > 0 && s.Chance(0.3):
 		_, err := pick(s, a.ReplaceIssuer, a.RetireIssuers)(ctx)
@@ -84,24 +94,50 @@ func (s *sim) manufacture(ctx context.Context, a *admin.Client) {
 	}
 }
 
-// startJoiner starts an appliance that gives up now and then, and asks again with the same key.
+// join gives up now and then, and asks again with the same key. It calls before ahead of each attempt, and returns nil if it is refused.
+func (s *sim) join(p *machine.Process, secret, name string, before func()) (joined *ledgerlock.Profile) {
+	key, err := profile.NewKey("")
+	s.must(err)
+	for joined == nil && !s.recovered && !errors.Is(err, ledgerlock.ErrDenied) {
+		ctx, cancel := p.WithTimeout(s.elections(0.05, 8))
+		before()
+		joined, err = ledgerlock.Join(ctx, secret, name, key, nil, func(c *setup.Client) { c.Runtime, c.Applicant = p, p.Applicant })
+		cancel()
+	}
+	if joined == nil {
+		s.note("joins refused", "error", err)
+	}
+	return joined
+}
+
+// startSuccessor starts two appliances with one token that replaces a name. Once either has joined, the old one counts as revoked.
+func (s *sim) startSuccessor(old *joiner, secret string) {
+	taken := false
+	for i := range 2 {
+		s.NewMachine(fmt.Sprint("successor-", old.name, "-", i)).Start(pki.Identity{Role: pki.Client, Name: old.name}, func(p *machine.Process) {
+			joined := s.join(p, secret, old.name, func() {})
+			if joined == nil {
+				return
+			} else if taken {
+				s.failf("two keys have replaced %s with one token", old.name)
+			}
+			taken, old.revoked = true, true
+			s.note("replacements")
+			s.runJoiner(p, old.successor, joined)
+		})
+	}
+}
+
+// startJoiner starts an appliance that asks for a new name.
 func (s *sim) startJoiner(token *factoryToken, name string) {
 	token.tried++
 	s.NewMachine(fmt.Sprint("joiner-", len(s.factory.tokens), "-", token.tried)).Start(pki.Identity{Role: pki.Client, Name: name}, func(p *machine.Process) {
-		key, err := profile.NewKey("")
-		s.must(err)
-		var joined *ledgerlock.Profile
-		for joined == nil && !s.recovered && !errors.Is(err, ledgerlock.ErrDenied) {
-			ctx, cancel := p.WithTimeout(s.elections(0.05, 8))
-			revoked := token.revoked
-			joined, err = ledgerlock.Join(ctx, token.secret, name, key, nil, func(c *setup.Client) { c.Runtime, c.Applicant = p, p.Applicant })
-			if cancel(); revoked && err == nil {
-				s.failf("%s has joined with a revoked token", name)
-			}
-		}
+		revoked := false
+		joined := s.join(p, token.secret, name, func() { revoked = token.revoked })
 		if joined == nil {
-			s.note("joins refused", "error", err)
 			return
+		} else if revoked {
+			s.failf("%s has joined with a revoked token", name)
 		}
 		if token.joined++; token.joined > token.Uses || s.factory.holders[strings.ToLower(name)] != nil {
 			s.failf("%s has joined under a name that was taken, or beyond the %d uses of its token", name, token.Uses)
