@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: names.sh LEDGERLOCK [NAMES] [BASE_PORT]
 #
-# Enrolls NAMES random serial numbers (a million by default) on three nodes, revokes every fifth, and labels all.
+# Enrolls NAMES random serial numbers (a million by default) on three nodes, and revokes every fifth.
 # It then times the commands that touch one name or all of them. Each is a process of its own, as in a script.
 set -euo pipefail
 
@@ -48,12 +48,6 @@ timed "revoke $(wc -l <"$state/stolen")" 1 revoke --list "$state/stolen"
 
 timed "enroll one" 9 enroll 'new-{}' --write 'fleet/{name}/' --out "$state/new-{}.toml"
 timed "enroll one, prefix ends in a word" 3 enroll 'word-{}' --write 'fleet/{name}/config' --out "$state/word-{}.toml"
-awk 'BEGIN { print "serial,site,model,ring" } { print $1 ",s" NR % 1000 ",m" NR % 7 "," (NR % 100 > 0) }' "$state/names" >"$state/labels.csv"
-timed "label $count" 1 label --list "$state/labels.csv" --column serial
-timed "label one" 9 label 'new-{}' site=ber
-timed "token create --replace" 3 token create --name 'new-{}' --replace
-timed "clients --select, of one site" 3 clients --select 'site=s{}'
-timed "clients --by" 3 clients --by site
 timed "revoke one" 9 revoke 'new-{}'
 timed "record check" 3 record check
 timed "clients, by prefix" 3 clients 'new-{}'
