@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 	"unique"
 
 	"github.com/RaduBerinde/btreemap"
@@ -151,8 +152,8 @@ func CheckLabelling(l *pb.Labelling) error {
 	for _, key := range l.Remove {
 		err = cmp.Or(err, label.CheckKey(key))
 	}
-	if slices.ContainsFunc(l.Names, func(name string) bool { return name == "" || len(name) > maxLabelledName }) {
-		return errors.New("a name to label is empty, or too long")
+	if slices.ContainsFunc(l.Names, func(name string) bool { return name == "" || len(name) > maxLabelledName || !utf8.ValidString(name) }) {
+		return errors.New("a name to label is empty, too long, or not UTF-8")
 	}
 	return err
 }
