@@ -112,3 +112,8 @@ We stopped there. A node that is really starved should not get its clients back,
 900000 objects, 1713958 versions, 6064643 calls, 443351 unknown, 1713958 committed, 162666 closed, 144570 not sent, 3600098 answered
 Every promise was kept.
 ```
+
+## With datagrams and watches, on twelve hosts
+
+The question: on 12 hosts of 8 cores, anchors included, with one of three sites silent, do 99% of 900,000 appliances have a verified head and their verdicts within 20 s, and all their watches within 3 minutes?
+One machine holds a tenth of them, and has no limit on packets. A rehearsal has a quarter of the hosts and of the fleet, so that each host has its full load.

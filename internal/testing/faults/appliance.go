@@ -50,6 +50,8 @@ type process struct {
 	kill    context.CancelFunc
 	spareID atomic.Pointer[ledgerlock.ID] // This was minted just before a cut, for the change that the cut leaves in doubt.
 
+	caughtUp progress // This belongs to whoever makes the appliance return.
+
 	watching sync.WaitGroup
 	watched  atomic.Uint64         // This is the last version that its watch has shown.
 	trouble  atomic.Pointer[error] // This is what its watch has last reported.

@@ -20,6 +20,8 @@ type Drill struct {
 	Rate       float64
 	// Entries is how many nodes the appliances of one machine have in their profiles. With 0 they have all.
 	Entries int
+	// Watching has each appliance watch its object, as an agent does.
+	Watching bool
 	// Bound is how long a call may take with no fault, and Skew the most by which two clocks differ.
 	Bound, Skew time.Duration
 	// Recovery is how long after the start of a replacement the cluster may take to be healthy.
@@ -95,7 +97,7 @@ var acts = map[string]act{
 	actStop:         {about: "the machines are killed and stay down, and anchors lose their memory", onMachines: true, disk: (*machine).stop},
 	actStart:        {about: "they start again", onMachines: true, disk: func(m *machine, _ context.Context) error { return m.start() }, needs: actStop},
 	actPowerOff:     {about: "every appliance stops, one in five of them in doubt", victims: oneIn(5, 0), storm: powerOffInDoubt},
-	actPowerOn:      {about: "they all start at once; the status must answer, and the nodes keep to their memory budgets", needs: actPowerOff},
+	actPowerOn:      {about: "they all start at once; the status must answer, the nodes keep to their memory budgets, and every watch be back in 3 minutes", needs: actPowerOff},
 
 	"partition":      {about: "you cut off the machines of the first fifth of the appliances", victims: firstFifth},
 	actPartitionEnds: {about: "you end that", victims: firstFifth, needs: "partition"},

@@ -167,7 +167,8 @@ func (a *drillAdmin) costs() string {
 }
 
 func (a *drillAdmin) watch(ctx context.Context) {
-	const examples = 3
+	const examples, progressEvery = 3, 5 * time.Second
+	var told time.Time
 	for said, pause := -1, statusEvery; sleep(ctx, pause); {
 		status, err := a.look(ctx)
 		if err != nil {
@@ -175,6 +176,10 @@ func (a *drillAdmin) watch(ctx context.Context) {
 		}
 		pause = max(statusEvery, time.Duration(len(status.Nodes))*statusPerNode)
 		a.note(status)
+		if a.Watching && time.Since(told) >= progressEvery {
+			told = time.Now()
+			a.say("so far%s", a.costs())
+		}
 		if problems := status.Problems(); len(problems) != said {
 			said = len(problems)
 			a.say("%d problems  %s", said, strings.Join(problems[:min(said, examples)], "; "))

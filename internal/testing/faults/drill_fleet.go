@@ -13,7 +13,7 @@ import (
 )
 
 // Fleet runs one of some equal parts of the appliances, counted from 1, through the drill and its audit.
-// It checks their record, and writes the digest. It sets the configuration's First, Clients and Replays.
+// It checks their record, and writes the digest. It sets the configuration's First, Clients, Replays and Watching.
 // The load begins as soon as the sessions are open, so that the timetable finds it steady.
 func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, digestPath string) error {
 	if part < 1 || part > parts || parts > d.Appliances || !(d.Rate > 0) || config.Timeout <= 0 || config.Patience <= 0 {
@@ -21,7 +21,7 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	}
 	config.First = d.Appliances * (part - 1) / parts
 	config.Clients = d.Appliances*part/parts - config.First
-	config.Replays = d.retains()
+	config.Replays, config.Watching = d.retains(), d.Watching
 	if err := d.narrowProfile(&config, part); err != nil {
 		return err
 	}

@@ -34,8 +34,8 @@ func (d *Drill) Report(paths []string, every time.Duration, out io.Writer) error
 		}
 		digests, parts = append(digests, g), append(parts, g.Part)
 		g.unpack(t)
-		back.Waits, seen = append(back.Waits, g.Comeback.Waits...), append(seen, g.Sightings...)
-		back.Effort.add(g.Comeback.Effort)
+		back.add(g.Comeback, g.First)
+		seen = append(seen, g.Sightings...)
 		for name, n := range g.Tally {
 			tally[name] += n
 		}
@@ -101,7 +101,7 @@ func (d *Drill) describe(t *timeline, back comeback, seen sightings, s Step, unt
 		line("everyone", "no verdict, "+t.doubts(until, everyone)+" after the next step")
 	case s.Act == actPowerOn:
 		line("new commits", window.offeredSince(from).latency(from, until, everyone))
-		if err := d.describeReturn(back, seen, from, line); err != nil {
+		if err := d.describeReturn(back, t.shards, seen, from, line); err != nil {
 			return fmt.Errorf("%v: %w", s, err)
 		}
 	case s.Act == actStart && len(window.spans) > 0 && len(seen) > 0:

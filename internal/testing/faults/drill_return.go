@@ -1,171 +1,156 @@
 package faults
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
+	"strings"
 	"time"
-
-	"github.com/ledgerlock/ledgerlock/admin"
 )
 
-// This file has a drill's figures about the return of a whole fleet, and of machines that were stopped.
+// This file has a drill's figures about the return of a whole fleet.
 
-// returnGoal is the time in which 99% of a fleet should be back.
-const returnGoal = time.Minute
+// returnGoal is the time in which 99% of a fleet should have a verified head and their verdicts.
+const returnGoal = 20 * time.Second
 
 // comeback is how the appliances fared once they were powered on.
 type comeback struct {
-	Waits  []int64 // Waits are in endUnit. Each lasted until an appliance had a verified head and its pending verdict.
-	Effort Effort
+	Arrivals []arrival // These are in the order of the appliances' numbers.
+	// Effort was spent until the last had its head, and Watches from then until the last had its watch.
+	Effort, Watches Effort
 }
 
-// powerOn starts every appliance at once, and returns when all are back or have run out of patience.
+// arrival is one appliance's return. Its times count from the step, in endUnit. Each is 0 if that never came, or was not needed.
+type arrival struct {
+	Began, Verdict, Head, Watch int64
+	Tried                       tries // It had opened these sockets when it had its head.
+
+	number, part uint32 // The report sets these. A part goes by its first number.
+}
+
+// add takes the comeback of the part that starts at a number.
+func (c *comeback) add(part comeback, first int) {
+	for i, a := range part.Arrivals {
+		a.number, a.part = uint32(first+i), uint32(first)
+		c.Arrivals = append(c.Arrivals, a)
+	}
+	c.Effort.add(part.Effort)
+	c.Watches.add(part.Watches)
+}
+
+// powerOn starts every appliance at once, and returns when all are back, with their watches, or have run out of patience.
 func (f *fleet) powerOn(due int64) (c comeback) {
+	since := func(at int64) int64 {
+		if at == 0 {
+			return 0
+		}
+		return max((at-due+endUnit-1)/endUnit, 1)
+	}
 	before := effortSoFar()
 	f.hit(everyone, (*appliance).powerOn)
-	c.Effort = effortSoFar().since(before)
-	for _, back := range f.returns {
-		c.Waits = append(c.Waits, (back-due+endUnit-1)/endUnit)
+	caughtUp := effortSoFar()
+	c.Effort = caughtUp.since(before)
+	for _, a := range f.appliances {
+		p := a.process.Load().caughtUp
+		c.Arrivals = append(c.Arrivals, arrival{Began: since(p.began), Verdict: since(p.verdict), Head: since(p.head), Tried: p.tried})
+	}
+	if f.Watching {
+		f.awaitWatches(watchBound-time.Duration(now()-due), func(a *appliance, at int64) { c.Arrivals[int(a.number)-f.First].Watch = since(at) })
+		c.Watches = effortSoFar().since(caughtUp)
 	}
 	return c
 }
 
-// sighting is one request for the status by a drill's admin.
-type sighting struct {
-	Start, End int64
-	Failed     bool
-	Nodes      map[string]nodeSighting // Nodes has those that answered.
-}
+// phase has the times at which appliances reached one point of their return, in order.
+type phase []int64
 
-type nodeSighting struct {
-	Connections int
-	CPU, Uptime time.Duration
-	Memory      uint64
-	Slow        bool
-}
-
-func sight(start int64, status *admin.Status) sighting {
-	s := sighting{Start: start, End: now(), Failed: status == nil, Nodes: map[string]nodeSighting{}}
-	if status != nil {
-		for _, n := range status.Nodes {
-			if n.Uptime > 0 {
-				s.Nodes[n.Name] = nodeSighting{n.Connections, n.CPU, n.Uptime, n.MemoryBytes, n.Slow != nil}
-			}
+func (c comeback) phase(time func(arrival) int64) (p phase) {
+	for _, a := range c.Arrivals {
+		if at := time(a); at != 0 {
+			p = append(p, at*endUnit)
 		}
 	}
-	return s
+	slices.Sort(p)
+	return p
 }
 
-// connections leaves some nodes out.
-func (s sighting) connections(except map[string]bool) (fewest, most int) {
-	fewest = math.MaxInt
-	for name, n := range s.Nodes {
-		if !except[name] {
-			fewest, most = min(fewest, n.Connections), max(most, n.Connections)
-		}
-	}
-	return min(fewest, most), most
+func (p phase) within(limit time.Duration) int {
+	n, _ := slices.BinarySearch(p, int64(limit)+1)
+	return n
 }
 
-// sightings are in the order of time.
-type sightings []sighting
-
-func (all sightings) during(from, to int64) sightings {
-	return slices.DeleteFunc(slices.Clone(all), func(s sighting) bool { return s.End < from || s.Start >= to })
+func (p phase) String() string {
+	at := func(percent int) float64 { return time.Duration(percentile(p, percent)).Seconds() }
+	return fmt.Sprintf("half after %.1f s, 90%% after %.1f s, 99%% after %.1f s, the last after %.1f s", at(50), at(90), at(99), at(100))
 }
 
-// latest has what each node last said.
-func (all sightings) latest() map[string]nodeSighting {
-	nodes := map[string]nodeSighting{}
-	for _, s := range all {
-		for name, n := range s.Nodes {
-			nodes[name] = n
-		}
-	}
-	return nodes
-}
-
-// describeReturn prints the figures of a fleet that was powered on at a time.
-// It fails if a request for the status did, or a node passed its memory budget.
-func (d *Drill) describeReturn(c comeback, all sightings, from int64, line func(label, figures string)) (err error) {
-	var waits, answers []int64
-	inTime := 0
-	for _, wait := range c.Waits {
-		if waits = append(waits, wait*endUnit); wait*endUnit <= int64(returnGoal) {
-			inTime++
-		}
-	}
+// describeReturn prints the figures of a fleet that was powered on at a time. Shards has each appliance's.
+// It fails if a request for the status did, a node passed its memory budget, or a watch was late.
+func (d *Drill) describeReturn(c comeback, shards map[uint32]uint32, all sightings, from int64, line func(label, figures string)) (err error) {
 	per := func(total int64) float64 { return float64(total) / float64(d.Appliances) }
-	line("a head and every verdict", fmt.Sprintf("%.2f%% of %d within %v, %s", per(100*int64(inTime)), d.Appliances, returnGoal, percentiles(waits)))
-	line("for each appliance", fmt.Sprintf("%.2f connections, %.2f handshakes, of which %.2f ended unanswered and %.2f later",
-		per(c.Effort.Connections), per(c.Effort.Handshakes), per(c.Effort.GivenUp), per(c.Effort.Left)))
-	line("their requests", c.Effort.ways())
-
-	before, meanwhile := all.during(0, from).latest(), all.during(from, from+percentile(waits, 100)+int64(statusEvery))
-	var used time.Duration
-	for name, n := range meanwhile.latest() {
-		if used += n.CPU; n.Uptime >= before[name].Uptime {
-			used -= before[name].CPU
+	reached := func(label string, time func(arrival) int64, limit time.Duration) phase {
+		p := c.phase(time)
+		line(label, fmt.Sprintf("%d (%.2f%%) of %d within %v; %v", p.within(limit), per(100*int64(p.within(limit))), d.Appliances, limit, p))
+		line("  the last 1%", c.describeLast(time, shards))
+		return p
+	}
+	cost := func(e Effort, nodes time.Duration) {
+		line("  for each appliance", fmt.Sprintf("%.2f connections, %.2f handshakes, of which %.2f ended unanswered and %.2f later",
+			per(e.Connections), per(e.Handshakes), per(e.GivenUp), per(e.Left)))
+		line("  their requests", e.ways())
+		line("  processor time for each", fmt.Sprintf("%.2f ms of the nodes', %.2f ms of its own", per(int64(nodes))/1e6, per(int64(e.CPU))/1e6))
+	}
+	line("their programs ran", c.phase(func(a arrival) int64 { return a.Began }).String())
+	verdicts := c.phase(func(a arrival) int64 { return a.Verdict })
+	line("pending verdicts", fmt.Sprintf("%d; %v", len(verdicts), verdicts))
+	end := from + percentile(reached("a head and every verdict", func(a arrival) int64 { return a.Head }, returnGoal), 100)
+	forHeads := all.nodesCPU(from, end)
+	cost(c.Effort, forHeads)
+	if d.Watching {
+		watches := reached("a connection for the watch", func(a arrival) int64 { return a.Watch }, watchBound)
+		end = max(end, from+percentile(watches, 100))
+		cost(c.Watches, all.nodesCPU(from, end)-forHeads)
+		if late := d.Appliances - watches.within(watchBound); late > 0 {
+			err = fmt.Errorf("%d watches were not back within %v", late, watchBound)
 		}
 	}
-	line("processor time for each", fmt.Sprintf("%.2f ms of the nodes', %.2f ms of its own", per(int64(used))/1e6, per(int64(c.Effort.CPU))/1e6))
-
-	var largest nodeSighting
-	fewestNodes, failed, overBudget := len(meanwhile.latest()), 0, ""
-	for _, s := range meanwhile {
-		if s.Failed {
-			failed++
-			continue
-		}
-		answers, fewestNodes = append(answers, s.End-s.Start), min(fewestNodes, len(s.Nodes))
-		for name, n := range s.Nodes {
-			if n.Memory > memoryBudget(n.Connections) {
-				overBudget = name
-			}
-			if n.Memory > largest.Memory {
-				largest = n
-			}
-		}
-	}
-	line("status, on a new connection", fmt.Sprintf("%d answers, each from %d nodes or more, %s", len(answers), fewestNodes, percentiles(answers)))
-	line("the largest node", fmt.Sprintf("%d MiB, with %d connections", largest.Memory>>20, largest.Connections))
-	if failed > 0 {
-		err = fmt.Errorf("status got no answer %d times", failed)
-	}
-	if overBudget != "" {
-		err = errors.Join(err, fmt.Errorf("%s passed its memory budget", overBudget))
-	}
-	return err
+	return errors.Join(err, all.during(from, end+int64(statusEvery)).describe(line))
 }
 
-// everSlow names the nodes that have called themselves slow. They may have sent their clients away.
-func (all sightings) everSlow() map[string]bool {
-	slow := map[string]bool{}
-	for _, s := range all {
-		for name, n := range s.Nodes {
-			if n.Slow {
-				slow[name] = true
+// describeLast compares the appliances that were last at some point with the whole fleet, to show what has held them up.
+func (c comeback) describeLast(time func(arrival) int64, shards map[uint32]uint32) string {
+	all := slices.SortedFunc(slices.Values(c.Arrivals), func(a, b arrival) int {
+		return cmp.Compare(uint64(time(a)-1), uint64(time(b)-1)) // Those that never came are last.
+	})
+	last := all[len(all)*99/100:]
+	share := func(some []arrival, has func(arrival) bool) (percent float64) {
+		for _, a := range some {
+			if has(a) {
+				percent += 100 / float64(len(some))
 			}
 		}
+		return percent
 	}
-	return slow
-}
-
-// spread says when the nodes of the last status, except for some, first had about as many connections as each other.
-func (all sightings) spread(from int64, except map[string]bool) string {
-	all = slices.DeleteFunc(slices.Clone(all), func(s sighting) bool { return s.Failed })
-	if len(all) == 0 {
-		return "no status answered"
+	var findings []string
+	compare := func(what string, has func(arrival) bool) {
+		findings = append(findings, fmt.Sprintf("%.0f%% %s (%.0f%% of all)", share(last, has), what, share(all, has)))
 	}
-	last := all[len(all)-1]
-	fewest, most := last.connections(except)
-	text := fmt.Sprintf("%d to %d by the next step, with %d nodes answering", fewest, most, len(last.Nodes))
-	for _, s := range all {
-		if len(s.Nodes) >= len(last.Nodes) && spreadOut(s.connections(except)) {
-			return fmt.Sprintf("%s, and spread out after %.0f s", text, time.Duration(s.End-from).Seconds())
+	commonest := func(what string, key func(arrival) uint32) {
+		counts := map[uint32]int{}
+		for _, a := range last {
+			counts[key(a)]++
+		}
+		if keys := slices.Sorted(maps.Keys(counts)); len(keys) > 0 {
+			most := slices.MaxFunc(keys, func(a, b uint32) int { return cmp.Compare(counts[a], counts[b]) })
+			compare(fmt.Sprint(what, most), func(a arrival) bool { return key(a) == most })
 		}
 	}
-	return text + ", and not spread out"
+	compare("were in doubt", func(a arrival) bool { return a.Verdict != 0 })
+	compare("tried several nodes for their heads", func(a arrival) bool { return a.Tried.Flows > 1 })
+	compare("dialed before those", func(a arrival) bool { return a.Tried.Dials > 0 })
+	commonest("are in shard ", func(a arrival) uint32 { return shards[a.number] })
+	commonest("are in the part from number ", func(a arrival) uint32 { return a.part })
+	return strings.Join(findings, ", ")
 }

@@ -44,6 +44,7 @@ func playDrill(t *testing.T, steps string, wanted ...string) (*Drill, []string) 
 	d := &Drill{Start: time.Now(), Appliances: 20, Rate: 100, Entries: 2, Bound: time.Minute}
 	d.Steps, err = ParseSteps(steps)
 	must(err)
+	d.Watching = count(d.Steps, actPowerOn) > 0
 
 	serving, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -106,17 +107,27 @@ func TestDrillResumesRebootedAnchors(t *testing.T) {
 func TestDrillOfAFleetsReturn(t *testing.T) {
 	t.Parallel()
 	playDrill(t, "15s:power-off 16s:stop:node-1,node-2,node-3,anchor-1 17s:start:node-2,node-3 20s:power-on 22s:start:node-1,anchor-1 25s:end",
-		"100.00% of 20 within", "connections of a node")
+		"of 20 within 20s", "of 20 within 3m0s", "connections of a node")
 }
 
 func TestAReturnFailsWithoutStatusOrOverTheMemoryBudget(t *testing.T) {
-	d, back := &Drill{Appliances: 1}, comeback{Waits: []int64{1000}}
+	d, back := &Drill{Appliances: 1}, comeback{Arrivals: []arrival{{Head: 1000}}}
 	for want, s := range map[string]sighting{
 		"no answer":     {Failed: true},
 		"memory budget": {Nodes: map[string]nodeSighting{"node-1": {Memory: 2 << 30}}},
 	} {
-		if err := d.describeReturn(back, sightings{s}, 0, func(_, _ string) {}); err == nil || !strings.Contains(err.Error(), want) {
+		if err := d.describeReturn(back, nil, sightings{s}, 0, func(_, _ string) {}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAReturnFailsUnlessEveryWatchIsBackInTime(t *testing.T) {
+	bound := int64(watchBound) / endUnit
+	for watch, passes := range map[int64]bool{1: true, bound: true, bound + 1: false, 0: false} {
+		d, back := &Drill{Appliances: 2, Watching: true}, comeback{Arrivals: []arrival{{Head: 1, Watch: 1}, {Head: 1, Watch: watch}}}
+		if err := d.describeReturn(back, nil, nil, 0, func(_, _ string) {}); (err == nil) != passes {
+			t.Errorf("a watch that is back after %d ms: %v", watch, err)
 		}
 	}
 }

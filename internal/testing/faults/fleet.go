@@ -128,7 +128,7 @@ func (f *fleet) Record(e check.Event) {
 	}
 }
 
-// fail notes a problem that is not in the record, such as a state directory that can't be copied.
+// fail notes a problem that is not in the record, such as a state directory that can't be copied. It ignores nil.
 func (f *fleet) fail(err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -163,17 +163,20 @@ func (f *fleet) pace() {
 	}
 }
 
-// finish stops the load. With audit, it then has every appliance commit once more, resolves what
-// is in doubt, and reads every chain.
+// finish stops the load. With audit, it then has every appliance commit once more, which its watch must show,
+// resolves what is in doubt, and reads every chain.
 func (f *fleet) finish(audit bool) (Tally, error) {
 	f.stopAbuse()
 	f.stopWork()
 	f.tasks.Wait()
 	var err error
 	if audit {
-		err = errors.Join(f.commitEverywhere(), f.audit())
+		if err = f.commitEverywhere(); err == nil && f.Watching {
+			err = f.awaitNews()
+		}
+		err = errors.Join(err, f.audit())
 	}
-	return f.faults, errors.Join(err, f.failure, f.close())
+	return f.faults, errors.Join(err, f.failed(), f.close())
 }
 
 func (f *fleet) commitEverywhere() error {

@@ -19,6 +19,7 @@ const lateOdds = 8
 
 // dialUDP opens a socket for datagrams over the link.
 func (l *link) dialUDP(ctx context.Context, address string) (net.Conn, error) {
+	l.count(&l.tries.Flows)
 	raw, err := load.DialerFor("udp", address).DialContext(ctx, "udp", address)
 	if err != nil {
 		return nil, err

@@ -36,6 +36,22 @@ type link struct {
 	changed chan struct{} // closed at the next change; nil if nobody waits
 	// greeted has the open connections on which a node has answered the handshake, and when it did.
 	greeted map[*conn]int64
+	tries   tries
+}
+
+// tries counts the sockets that a link has opened.
+type tries struct{ Flows, Dials int }
+
+func (l *link) tried() tries {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.tries
+}
+
+func (l *link) count(kind *int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	*kind++
 }
 
 type linkState struct {
@@ -121,6 +137,7 @@ func (l *link) await(done <-chan struct{}, ready func(linkState) bool) (linkStat
 
 // dial connects over the link. While it is cut, the SYN is sent again after 1, 2, 4... seconds.
 func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
+	l.count(&l.tries.Dials)
 	state := l.now()
 	for wait := time.Second; state.out.Cut || state.back.Cut; wait *= 2 {
 		if !sleep(ctx, wait) {

@@ -37,7 +37,6 @@ const (
 	strand                   // cut every link, and leave its connections open at the nodes for good
 	comeBack                 // heal the links, and wait as for powerOn
 	awaitWatches             // wait until each has a live connection
-	awaitNews                // wait until each one's watch has shown its last commit
 	account                  // only report
 	finish
 	abandon // finish with no audit
@@ -93,14 +92,14 @@ func (f *fleet) obey(o order) {
 		f.hit(everyone, (*appliance).powerOff)
 	case powerOn:
 		f.hit(everyone, (*appliance).powerOn)
+		f.noteReturns()
 	case strand:
 		f.hit(everyone, (*appliance).strand)
 	case comeBack:
 		f.hit(everyone, (*appliance).comeBack)
+		f.noteReturns()
 	case awaitWatches:
-		f.awaitWatches()
-	case awaitNews:
-		f.awaitNews()
+		f.awaitWatches(watchBound, func(_ *appliance, since int64) { f.returns = append(f.returns, since) })
 	case commit:
 		if err := f.commitEverywhere(); err != nil {
 			f.fail(err)
@@ -116,6 +115,15 @@ func (f *fleet) obey(o order) {
 		f.hit(everyone, (*appliance).reconnect)
 	case loseIntent:
 		f.hit(everyone, (*appliance).restartWithoutIntent)
+	}
+}
+
+// noteReturns takes the times at which the appliances have caught up, for the next report.
+func (f *fleet) noteReturns() {
+	for _, a := range f.appliances {
+		if head := a.process.Load().caughtUp.head; head != 0 {
+			f.returns = append(f.returns, head)
+		}
 	}
 }
 

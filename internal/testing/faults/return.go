@@ -86,20 +86,26 @@ func (a *appliance) powerOn() error {
 func (a *appliance) catchUp() error {
 	ctx, cancel := context.WithTimeout(a.fleet.working, a.fleet.Patience)
 	defer cancel()
+	p := a.process.Load()
+	p.caughtUp = progress{began: now()}
 	for a.pending != nil && a.pending.ID != (ledgerlock.ID{}) && ctx.Err() == nil {
 		a.call(a.pursue)
+		p.caughtUp.verdict = now()
 	}
 	err := errors.New("no head has been read")
 	for err != nil && ctx.Err() == nil {
 		a.call(func(ctx context.Context) { _, err = a.client().Head(ctx, a.object) })
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		p.caughtUp.head, p.caughtUp.tried = now(), p.link.tried()
 	}
-	a.fleet.mu.Lock()
-	defer a.fleet.mu.Unlock()
-	a.fleet.returns = append(a.fleet.returns, now())
-	return nil
+	return err
+}
+
+// progress has the times of an appliance's return. Each is 0 if that step has not ended, or was not needed.
+type progress struct {
+	began, verdict, head int64
+	tried                tries // It had made these by the end.
 }
 
 // awaitStatus fails the run unless the cluster comes to do something within the bound. It returns the status that showed it, or nil.

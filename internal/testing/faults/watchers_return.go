@@ -43,9 +43,6 @@ func watchersReturn(r *run) {
 	stopAsking()
 	r.latencyOfNew("commits meanwhile", back, now())
 	r.checkMemory()
-	r.setRate(0)
-	r.tell(order{Do: commit})
-	r.tell(order{Do: awaitNews})
 }
 
 // noteReturns takes the times that the fleets have last reported, and fails the run unless each appliance has one within a bound.
@@ -76,37 +73,38 @@ func (a *appliance) watch(p *process, after ledgerlock.Version) {
 	}
 }
 
-// awaitEach returns once a condition has held for each appliance, or fails the fleet.
-func (f *fleet) awaitEach(what string, patience time.Duration, holds func(*appliance) bool) {
-	ctx, cancel := context.WithTimeout(f.working, patience)
+// awaitEach returns once a condition has held for each appliance, or else says which lack it.
+func (f *fleet) awaitEach(what string, patience time.Duration, holds func(*appliance) bool) error {
+	ctx, cancel := context.WithTimeout(f.ctx, patience)
 	defer cancel()
 	left := slices.DeleteFunc(slices.Clone(f.appliances), holds)
 	for len(left) > 0 && sleep(ctx, 100*time.Millisecond) {
 		left = slices.DeleteFunc(left, holds)
 	}
-	if len(left) > 0 {
-		err := fmt.Errorf("after %v, %d appliances lack %s, such as number %d", patience, len(left), what, left[0].number)
-		if trouble := left[0].process.Load().trouble.Load(); trouble != nil {
-			err = errors.Join(err, *trouble)
-		}
-		f.fail(err)
+	if len(left) == 0 {
+		return nil
 	}
+	err := fmt.Errorf("after %v, %d appliances lack %s, such as number %d", patience.Round(time.Second), len(left), what, left[0].number)
+	if trouble := left[0].process.Load().trouble.Load(); trouble != nil {
+		err = errors.Join(err, *trouble)
+	}
+	return err
 }
 
-// awaitWatches notes when each appliance got the live connection that it has.
-func (f *fleet) awaitWatches() {
-	f.awaitEach("a connection for their watch", watchBound, func(a *appliance) bool {
+// awaitWatches tells when each appliance got the live connection that it has. It fails the fleet if one gets none.
+func (f *fleet) awaitWatches(patience time.Duration, note func(a *appliance, since int64)) {
+	f.fail(f.awaitEach("a connection for their watch", patience, func(a *appliance) bool {
 		since, connected := a.process.Load().link.connectedSince()
 		if connected {
-			f.returns = append(f.returns, since)
+			note(a, since)
 		}
 		return connected
-	})
+	}))
 }
 
 // awaitNews returns once every watch has shown its appliance's last commit.
-func (f *fleet) awaitNews() {
-	f.awaitEach("their last commit in their watch", f.Patience, func(a *appliance) bool {
+func (f *fleet) awaitNews() error {
+	return f.awaitEach("their last commit in their watch", f.Patience, func(a *appliance) bool {
 		a.busy.Lock()
 		defer a.busy.Unlock()
 		return a.process.Load().watched.Load() >= uint64(a.known)
