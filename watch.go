@@ -168,7 +168,7 @@ func (w *watch) reportContact() {
 // wants that, so a node gives each client its time to come. Until then the watch polls by datagram, and passes on what it finds.
 // Heard is when it was last in touch.
 func (w *watch) connect(ctx context.Context, heard *time.Duration) error {
-	for longest := minPoll; !w.pool.IsConnected(); longest = min(maxPoll, w.heartbeat) {
+	for every := minPoll; !w.pool.IsConnected(); {
 		wait, err := w.pool.SlotToConnect(ctx, max(w.within(*heard, contactTimeout), minPoll))
 		if err == nil && wait == 0 {
 			err = w.pool.Connect(ctx, max(w.within(*heard, contactTimeout), minPoll))
@@ -185,7 +185,8 @@ func (w *watch) connect(ctx context.Context, heard *time.Duration) error {
 		if err != nil {
 			return err
 		}
-		if !host.Sleep(ctx, w.rt, min(wait, host.Jitter(min(max(wait/4, minPoll), longest)))) {
+		every = min(max(wait/4, every), maxPoll, w.heartbeat)
+		if !host.Sleep(ctx, w.rt, min(wait, host.Jitter(every))) {
 			return context.Cause(ctx)
 		}
 		if *heard = w.rt.Elapsed(); wait > minPoll/2 {

@@ -68,6 +68,11 @@ func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 	return true
 }
 
+// holdBack says that a dial which has reached a machine will start its handshake only at some time. No other starts meanwhile.
+func (s *search) holdBack(until time.Duration) {
+	s.nextDial = until + s.timing.handshake(!s.hasWaited)
+}
+
 // queued says that a dial's node has sent a sign of life, and how soon it will send the next.
 func (s *search) queued(now time.Duration, a *attempt, patience time.Duration) {
 	a.queuedUntil = max(a.queuedUntil, now+patience+4*s.timing.roundTrip)

@@ -122,7 +122,7 @@ func (p *Pool) reviewDatagram(ctx context.Context, w *Call, now time.Duration) (
 	case !g.path.mayResend():
 	case now < w.resendAt:
 		wait = min(wait, w.resendAt-now)
-	case w.copies-w.taken >= maxCopies:
+	case w.copies-w.taken >= g.path.mostCopies(now):
 		if w.request.GetRead().GetContents() { // Its reply may have more parts than a pong, and than the path lets through.
 			g.largeUntil = now + largeFor
 		}
@@ -231,7 +231,7 @@ func (g *datagrams) wakeCalls() {
 func (p *Pool) sendCopy(w *Call, now time.Duration) {
 	g, request := p.grams, w.request
 	w.copies++
-	w.copiedAt, w.resendAt = now, now+g.path.resendAfter(w.copies)
+	w.copiedAt, w.resendAt = now, now+g.path.resendAfter(w.copies, now)
 	request.Tag, request.SentMs, request.CiphertextOf, request.PatienceMs = 0, 0, 0, p.patienceOf(w)
 	if request.WouldMove = w.asksForSlot; request.GetPing() != nil {
 		request.PatienceMs = g.patienceMs
@@ -410,6 +410,9 @@ func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Durati
 	if w.copies == 1 && g.path.stage == working {
 		g.path.measure(took)
 		p.timing.answered(w.size, took, now)
+	}
+	if f.tag != 0 && f.probedAt > w.sentAt && now-f.probedAt > g.path.congestion(now) { // The pong will take at least this long.
+		g.path.timeNetwork(now-f.probedAt, now)
 	}
 	p.noteAnswer(w, now)
 	p.dropDatagram(w)

@@ -115,11 +115,7 @@ func (p *Pool) runDial(ctx context.Context, a *attempt) {
 	ctx = transport.WhileQueued(ctx, func(patience time.Duration) {
 		p.tell(func(now time.Duration) { p.search.queued(now, a, patience) })
 	})
-	ctx = context.WithValue(ctx, reachedKey{}, func() (wanted bool) {
-		p.giveHeadStart(ctx, a)
-		p.tell(func(now time.Duration) { wanted = p.search.reached(now, a) })
-		return wanted
-	})
+	ctx = context.WithValue(ctx, reachedKey{}, func() bool { return p.mayShakeHands(ctx, a) })
 	c, err := p.dial(ctx, a.address, a.timeout, new(pb.Hello))
 	if err == nil && p.tryOut(ctx, a, c) {
 		return
@@ -138,20 +134,29 @@ func (p *Pool) runDial(ctx context.Context, a *attempt) {
 	})
 }
 
-// giveHeadStart holds back the handshake of a dial that has found an outage to be over, since something cheaper may work now too.
-func (p *Pool) giveHeadStart(ctx context.Context, a *attempt) {
+// mayShakeHands is for a dial that has reached a machine. It first gives a head start to something cheaper, which may work now too:
+// to the probes of a dark path, or else to a dial of the node that was lost in an outage.
+func (p *Pool) mayShakeHands(ctx context.Context, a *attempt) (wanted bool) {
 	var wait time.Duration
+	var forProbes bool
 	p.tell(func(now time.Duration) {
-		if g := p.grams; g != nil && g.path.stage == dark && (a.round > 1 || now-a.startAt > time.Second) && !p.closed {
-			p.probeOther(a.address, true, now)
-			wait = p.timing.headStart()
-		} else {
+		g := p.grams
+		if forProbes = g != nil && g.path.stage == dark && !p.closed; !forProbes {
 			wait = p.search.redialLost(now, a)
+		} else if wanted = p.search.reached(now, a); wanted {
+			g.path.timeNetwork(now-a.startAt, now)
+			p.probeOther(a.address, true, now)
+			wait = g.path.headStart(now)
+			p.search.holdBack(now + wait)
 		}
 	})
 	if wait > 0 {
 		host.Sleep(ctx, p.rt, wait)
 	}
+	if !forProbes {
+		p.tell(func(now time.Duration) { wanted = p.search.reached(now, a) })
+	}
+	return wanted && ctx.Err() == nil
 }
 
 func (p *Pool) install(c *conn) {

@@ -15,7 +15,7 @@ import (
 )
 
 // A client sends its calls to one node, which forwards those for shards that it doesn't lead. It has one socket for that,
-// and a second while it probes another node. It moves only to a node that has answered a probe.
+// and one or two more while it probes others. It moves only to a node that has answered a probe.
 
 const (
 	// A client goes to the node that has answered most of its calls, once that has this lead (move.go).
@@ -68,6 +68,8 @@ type flow struct {
 	copies   int
 	probedAt time.Duration
 	rescues  bool // The calls under way are sent again after that pong.
+	// earlier has the probe before this one, whose pong may only be late. It may be nil, and its own earlier always is.
+	earlier *flow
 }
 
 func (f *flow) send(sealed []byte) (refusal error) {
@@ -83,9 +85,25 @@ func (f *flow) close() {
 		return
 	}
 	f.closed = true
+	f.closeEarlier()
 	if f.cancel(); f.socket != nil {
 		_ = f.socket.Close()
 	}
+}
+
+func (f *flow) closeEarlier() {
+	f.earlier.close()
+	f.earlier = nil
+}
+
+// otherHasAnswered keeps only that one of the flows that are being probed.
+func (g *flows) otherHasAnswered(f *flow) {
+	if g.other != nil && g.other.earlier == f {
+		g.other.earlier = nil
+		g.other.close()
+		g.other = f
+	}
+	f.closeEarlier()
 }
 
 func (g *flows) closeOther() {
@@ -150,7 +168,7 @@ func (p *Pool) opened(f *flow, socket transport.Flow, err error) bool {
 // noteRefusal takes a hint that a flow's datagrams go nowhere. That counts only for the last flow to have been tried.
 func (p *Pool) noteRefusal(f *flow) {
 	g := p.grams
-	if !f.closed && (f == g.own) == (g.path.unanswered < 2) && (f == g.own || f.tag != 0) {
+	if !f.closed && (f == g.own) == (g.path.unanswered < 2) && (f == g.own || f == g.other && f.tag != 0) {
 		g.path.refused()
 		g.wakeCalls()
 	}
@@ -274,9 +292,15 @@ func (p *Pool) probe(f *flow, now time.Duration) {
 // probeOther probes an address from a new socket, which a load balancer may pass to another node.
 func (p *Pool) probeOther(address string, rescues bool, now time.Duration) {
 	g := p.grams
-	g.closeOther()
+	earlier := g.other
+	if earlier != nil && earlier.tag != 0 && earlier.rescues {
+		earlier.closeEarlier()
+	} else {
+		g.closeOther()
+		earlier = nil
+	}
 	g.other = p.openFlow(address)
-	g.other.rescues = rescues
+	g.other.rescues, g.other.earlier = rescues, earlier
 	p.probe(g.other, now)
 	p.wakeTender()
 }
@@ -297,10 +321,14 @@ func (p *Pool) otherAddress() string {
 // takePong ends a silence. If it is from another node that can serve, the client moves there.
 func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 	g := p.grams
+	g.path.timeNetwork(now-f.probedAt, now)
 	if f.tag = 0; f.copies == 1 && reply.QueueMs == 0 && reply.BusyForMs == 0 { // Otherwise it may have waited to be read.
 		p.timing.measure(min(now-f.probedAt, 3*p.timing.roundTrip+minProbeWait)) // One stray pong must not stretch every timer.
 	}
 	own, proves := f == g.own, g.path.stage == unproven
+	if !own {
+		g.otherHasAnswered(f)
+	}
 	if !own && (reply.Status == pb.Reply_UNAVAILABLE || reply.SlowNode) && g.path.unanswered < 2 && !proves {
 		g.closeOther()
 		return
@@ -326,7 +354,7 @@ func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 		p.resendAll(now)
 	} else if reply.QueueMs == 0 && reply.BusyForMs == 0 { // However slow earlier calls were, nothing holds these up now.
 		for _, w := range g.pending {
-			w.resendAt = min(w.resendAt, w.copiedAt+g.path.leastResend(w.copies))
+			w.resendAt = min(w.resendAt, w.copiedAt+g.path.leastResend(w.copies, now))
 		}
 	}
 	if own || len(g.pending) == 0 {
@@ -359,7 +387,7 @@ func (p *Pool) followLeader(at uint64, route *pb.Route, now time.Duration) {
 	leader := g.favourite.address
 	if leader == g.address {
 		g.follows = 0
-	} else if g.other == nil && now >= g.restUntil && leader != "" && (leader != g.shunned || now >= g.shunnedUntil) {
+	} else if g.other == nil && now >= g.restUntil && leader != "" && (leader != g.shunned || now >= g.shunnedUntil) && g.path.congestion(now) == 0 {
 		p.probeOther(leader, false, now)
 		g.follows++
 		g.restUntil = now + host.Jitter(min(time.Second<<min(2*g.follows, 12), maxProofGap)) // It may be out of this client's reach.

@@ -16,7 +16,8 @@ import (
 //	400 ms  Another node is probed. The calls go to the first that answers.
 //	700 ms  The path is dark. Probes go round the nodes, and so do dials (pace.go). If TLS answers first, the path is unproven.
 //
-// See journal/datagrams-in-the-client.md.
+// A returning fleet can fill the network, where each further probe, copy or handshake only lengthens the queue. A late pong shows that,
+// and all these times then grow by twice its delay. See journal/datagrams-in-the-client.md and journal/a-crowd-on-a-full-network.md.
 type path struct {
 	timing *timing
 	pace   *pace
@@ -35,6 +36,8 @@ type path struct {
 	pongs     int           // This counts the pongs since the last reply to a call.
 	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
 	queue     time.Duration // Its last reply said that requests wait this long.
+	// delay is how long the last probe or dial waited in the network's queues, and delayAt when it ended.
+	delay, delayAt time.Duration
 	// These estimate the time that a call takes, as in RFC 6298. They are 0 until one has been answered.
 	smoothed, deviation, tookAt time.Duration
 
@@ -73,6 +76,8 @@ const (
 	forgetMisses, forgetUnheardAfter = 10 * time.Minute, 5 * time.Second
 	// A call that has had so many copies, and no reply from a node that answers probes, goes on over TLS.
 	maxCopies = 4
+	// A shorter delay than leastDelay is no sign of congestion. One counts for congestedFor, and for at most maxDelay.
+	leastDelay, maxDelay, congestedFor = 100 * time.Millisecond, 2 * time.Second, 15 * time.Second
 )
 
 // sent says that a call has begun.
@@ -88,7 +93,7 @@ func (p *path) restart(since time.Duration, owed bool) {
 
 // review returns what is due for a call that waits, or else how long it is until something is.
 func (p *path) review(now time.Duration) (_ step, wait time.Duration) {
-	due := p.probedAt + p.pongWait()
+	due := p.probedAt + p.pongWait(now)
 	switch {
 	case p.hurried:
 		due = 0
@@ -125,26 +130,61 @@ func (p *path) quiet(now time.Duration) time.Duration {
 	if now-p.tookAt < slowFor {
 		expected = max(expected, 2*p.smoothed, 2*p.queue)
 	}
-	return min(expected, maxQuiet) + p.timing.roundTrip*3/2
+	return min(expected, maxQuiet) + p.trip(now)
 }
 
-func (p *path) pongWait() time.Duration {
-	return minProbeWait + p.timing.roundTrip*3/2 + 4*p.timing.lag
+func (p *path) pongWait(now time.Duration) time.Duration {
+	return minProbeWait + p.trip(now) + 4*p.timing.lag
+}
+
+// trip is the time that is allowed for the network.
+func (p *path) trip(now time.Duration) time.Duration {
+	return p.timing.roundTrip*3/2 + 2*p.congestion(now)
+}
+
+// timeNetwork takes the time of an exchange that no shard has held up: a probe, or TCP's part of a dial.
+func (p *path) timeNetwork(took, now time.Duration) {
+	p.delay, p.delayAt = min(took-2*p.timing.roundTrip, maxDelay), now
+}
+
+// congestion is how long packets have lately waited in the network, or 0.
+func (p *path) congestion(now time.Duration) time.Duration {
+	if p.delay < leastDelay || now-p.delayAt >= congestedFor {
+		return 0
+	}
+	return p.delay
+}
+
+// headStart is how long a dial that has reached a machine leaves to the probes, before it shakes hands. A handshake has ten times their packets.
+// On a clear network, one more that is lost shows that datagrams don't pass. On a full one, that takes several.
+func (p *path) headStart(now time.Duration) time.Duration {
+	if p.congestion(now) == 0 {
+		return leastDelay + p.trip(now)
+	}
+	return 3*briskGap + p.trip(now)
+}
+
+// mostCopies is maxCopies, or more while the network is so full that it loses any.
+func (p *path) mostCopies(now time.Duration) int {
+	if p.congestion(now) == 0 {
+		return maxCopies
+	}
+	return 2 * maxCopies
 }
 
 // resendAfter is how long to wait for the reply to a call that has been sent so often.
-func (p *path) resendAfter(copies int) time.Duration {
+func (p *path) resendAfter(copies int, now time.Duration) time.Duration {
 	wait := firstResend
 	if p.smoothed != 0 {
 		wait = max(minResend, p.smoothed+4*p.deviation)
 	}
 	wait = min(max(wait, 2*p.queue)<<min(copies-1, 3), maxResend)
-	return max(wait, p.timing.roundTrip*3/2) + host.Jitter(wait/4) - wait/8
+	return max(wait, p.trip(now)) + host.Jitter(wait/4) - wait/8
 }
 
 // leastResend is resendAfter once a pong has shown that nothing holds the call up. A first copy is then due at once, as after TCP's loss probe.
-func (p *path) leastResend(copies int) time.Duration {
-	return min(minProbeWait<<min(max(copies-1, 0), 5), maxResend) + p.timing.roundTrip*3/2
+func (p *path) leastResend(copies int, now time.Duration) time.Duration {
+	return min(minProbeWait<<min(max(copies-1, 0), 5), maxResend) + p.trip(now)
 }
 
 // putOff returns when to send a copy that is due at some time. A node that is behind probably has the last one in its queue.
@@ -232,7 +272,7 @@ func (p *path) proves(now time.Duration) (_ bool, wait time.Duration) {
 		return false, p.proofsAt - now
 	}
 	p.misses++
-	p.proofsAt = now + max(p.proofGap(), p.pongWait())
+	p.proofsAt = now + max(p.proofGap(), p.pongWait(now))
 	return true, p.proofsAt - now
 }
 

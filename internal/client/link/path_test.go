@@ -68,7 +68,7 @@ func TestRandomEventsLeaveAPathThatStillNoticesSilence(t *testing.T) {
 				p.sent(now)
 				p.silence(now, now+1, func(time.Duration, step) {})
 			}
-			wait := p.resendAfter(1 + r.IntN(maxCopies))
+			wait := p.resendAfter(1+r.IntN(maxCopies), now)
 			if p.stage != dark && p.unanswered > 2 || p.stage != working && p.mayResend() || wait < minResend || wait > 5*time.Second {
 				t.Fatalf("seed %d: a copy is due after %v on %+v", seed, wait, p)
 			}

@@ -370,7 +370,7 @@ func (p *Pool) closeProbe(now time.Duration) time.Duration {
 	if f == nil {
 		return never
 	}
-	if left := f.probedAt + g.path.pongWait() + probeLasts - now; left > 0 {
+	if left := f.probedAt + g.path.pongWait(now) + probeLasts - now; left > 0 {
 		return left
 	}
 	if g.closeOther(); g.path.stage == unproven {

@@ -64,7 +64,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 		defer server.Close()
 		log.Info("serving metrics", "url", server.URL+"/metrics")
 	}
-	network := transport.TLS{Credentials: f.Credentials}
+	network := transport.TLS{Credentials: f.Credentials, Cores: cores}
 	listener, err := network.Listen(f.Listen, log)
 	if err != nil {
 		return explainListen(err, path)

@@ -15,7 +15,7 @@ const (
 	mostAtOnce = 100
 	// A crowd first needs its heads and verdicts, and one handshake costs as much as ten of those.
 	// So its first seconds get only a share of the rate.
-	headsFirstFor, headsFirstShare = 4 * time.Second, 8
+	headsFirstFor, headsFirstShare = 15 * time.Second, 8
 	// Nobody waits for longer than this.
 	latestAppointment = 170 * time.Second
 	// Those who have not come this long after the last time that was given out are no longer expected.

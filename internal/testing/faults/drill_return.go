@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -56,9 +57,11 @@ func (f *fleet) powerOn(due int64) (c comeback) {
 		p := a.process.Load().caughtUp
 		c.Arrivals = append(c.Arrivals, arrival{Began: since(p.began), Verdict: since(p.verdict), Head: since(p.head), Tried: p.tried})
 	}
+	slog.Info("the appliances have their heads", "times", c.phase(func(a arrival) int64 { return a.Head }).String(), "requests", c.Effort.ways(), "handshakes", c.Effort.Handshakes)
 	if f.Watching {
 		f.awaitWatches(watchBound-time.Duration(now()-due), func(a *appliance, at int64) { c.Arrivals[int(a.number)-f.First].Watch = since(at) })
 		c.Watches = effortSoFar().since(caughtUp)
+		slog.Info("their watches are back", "times", c.phase(func(a arrival) int64 { return a.Watch }).String(), "handshakes", c.Watches.Handshakes)
 	}
 	return c
 }
