@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/datagram"
@@ -150,6 +151,9 @@ func (p *Pool) opened(f *flow, socket transport.Flow, err error) bool {
 		p.fallBack(p.rt.Elapsed())
 		return false
 	case err != nil:
+		if f == g.other && f.rescues && errors.Is(err, syscall.ENETUNREACH) {
+			g.path.pace.probeUnrouted(p.rt.Elapsed())
+		}
 		if p.noteRefusal(f); g.own == f {
 			g.own = nil
 		}

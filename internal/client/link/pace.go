@@ -8,7 +8,8 @@ import (
 
 // A fleet that is cut off must not fill the network that is left, or drown the nodes when they return. So in the first
 // allowanceFor of an outage, a client makes fewer than maxTries tries. A try is a dial or a probe.
-// It spends most of them early, when callers are waiting for their verdicts. See journal/pacing-tries.md.
+// Nothing but a try shows that a silent network has healed. So it spends most of them early, when callers are waiting for their verdicts,
+// and the last few on dials, which TCP keeps up between them. A try that never leaves the machine is free. See journal/pacing-tries.md.
 const (
 	allowanceFor, maxTries = 5 * time.Minute, 100
 	// So many tries go by their own timers. That is enough to pass two nodes that hang.
@@ -20,6 +21,8 @@ const (
 	lateGap      = 3 * time.Second
 	// Up to this many probes lie between two dials, since a probe costs a node far less than a handshake.
 	probesPerDial = 7
+	// A machine that has no route looks for one this often.
+	unroutedGap = 250 * time.Millisecond
 	// A kind of try that does not have the next turn leaves this much time for the other to take it.
 	giveWay = 30 * time.Millisecond
 )
@@ -30,6 +33,8 @@ type pace struct {
 	excused      int           // So many more tries are free.
 	probes       int           // This many have been made since the last dial.
 	restarting   bool          // A machine has refused a connection.
+	scarce       bool          // The gap is far longer than TCP's first waits.
+	unrouted     bool          // The last try was a probe that found no route.
 	began, last  time.Duration // These are the times of the first try and the latest.
 	next         time.Duration // No try is made before then.
 }
@@ -54,7 +59,25 @@ func (p *pace) dialed(now time.Duration) {
 
 func (p *pace) probed(now time.Duration) {
 	p.spend(now)
-	p.probes++
+	p.probes, p.unrouted = p.probes+1, false
+}
+
+// probeUnrouted gives back the last try, a probe for which this machine had no route. So nothing was sent.
+func (p *pace) probeUnrouted(now time.Duration) {
+	p.refund(now)
+	p.unrouted = true
+}
+
+// dialUnrouted is that for a dial. A router may have given its error, so it counts only right after such a probe.
+func (p *pace) dialUnrouted(now time.Duration) {
+	if p.unrouted {
+		p.refund(now)
+		p.unrouted = false
+	}
+}
+
+func (p *pace) refund(now time.Duration) {
+	p.tries, p.scarce, p.next = max(p.tries-1, 0), false, now+unroutedGap
 }
 
 func (p *pace) spend(now time.Duration) {
@@ -75,10 +98,11 @@ func (p *pace) spend(now time.Duration) {
 	case age >= briskFor && !p.restarting || p.tries >= briskTries:
 		gap = max(gap, (allowanceFor-age)/time.Duration(max(maxTries-1-p.tries, 1))+gap/16)
 	}
+	p.scarce = gap > 2*lateGap && !p.restarting
 	p.next = now + gap + host.Jitter(min(gap, briskGap)/8) - min(gap, briskGap)*3/32
 }
 
-func (p *pace) isDialsTurn() bool { return p.probes >= min(p.dials, probesPerDial) }
+func (p *pace) isDialsTurn() bool { return p.scarce || p.probes >= min(p.dials, probesPerDial) }
 
 // dialAt is the time from which a dial may start. Beside says that probes are being sent too.
 func (p *pace) dialAt(beside bool) time.Duration {

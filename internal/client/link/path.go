@@ -158,10 +158,7 @@ func (p *path) congestion(now time.Duration) time.Duration {
 // headStart is how long a dial that has reached a machine leaves to the probes, before it shakes hands. A handshake has ten times their packets.
 // On a clear network, one more that is lost shows that datagrams don't pass. On a full one, that takes several.
 func (p *path) headStart(now time.Duration) time.Duration {
-	if p.congestion(now) == 0 {
-		return leastDelay + p.trip(now)
-	}
-	return 3*briskGap + p.trip(now)
+	return leastDelay + p.trip(now) + min(6*p.congestion(now), 3*briskGap)
 }
 
 // mostCopies is maxCopies, or more while the network is so full that it loses any.

@@ -106,7 +106,7 @@ func TestProbesAndDialsShareOneAllowance(t *testing.T) {
 				t.Fatalf("at %v there has been no try for %v", s.now, gap)
 			}
 		}
-		if tries > maxTries || dials < 8 || dials > 20 {
+		if tries > maxTries || dials < 8 || dials > 25 {
 			t.Fatalf("there were %d tries, and %d of them were dials", tries, dials)
 		}
 	}

@@ -185,6 +185,8 @@ func (s *search) wokeLate(now, late time.Duration) bool {
 func (s *search) failed(now time.Duration, address string, awaited bool, err error) (refused error) {
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		s.pace.restarting = true
+	} else if errors.Is(err, syscall.ENETUNREACH) {
+		s.pace.dialUnrouted(now)
 	}
 	if !slices.Contains(s.tried, address) {
 		s.tried = append(s.tried, address)
