@@ -207,14 +207,19 @@ func (w *watch) within(lostAt, wait time.Duration) time.Duration {
 	return min(wait, lostAt+w.patience-w.rt.Elapsed())
 }
 
-// readWithin is a read for which running out of time is an outage.
+// readWithin is a read for which running out of time is an outage. It keeps its place in a queue that is known to be long.
 func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Read, by reader) (page, error) {
 	limited, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	done := w.rt.NewSignal()
 	defer done.Notify()
 	w.rt.Go(func() {
-		done.Wait(context.Background(), limit)
+		if !done.Wait(context.Background(), limit) && w.patience <= 0 {
+			if more := w.pool.Backlog(); more > 0 {
+				done.Wait(context.Background(), more)
+				limit += more
+			}
+		}
 		cancel(fmt.Errorf("tried for %s", limit.Round(time.Millisecond)))
 	})
 	p, err := by(limited, read)

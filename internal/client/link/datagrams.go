@@ -411,7 +411,10 @@ func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Durati
 		g.path.measure(took)
 		p.timing.answered(w.size, took, now)
 	}
-	if f.tag != 0 && f.probedAt > w.sentAt && now-f.probedAt > g.path.congestion(now) { // The pong will take at least this long.
+	switch delay := g.path.congestion(now); {
+	case w.copies == 1 && w.request.GetPing() != nil, took < delay:
+		g.path.timeNetwork(took, now)
+	case f.tag != 0 && f.probedAt > w.sentAt && now-f.probedAt > delay: // The pong will take at least this long.
 		g.path.timeNetwork(now-f.probedAt, now)
 	}
 	p.noteAnswer(w, now)
@@ -492,26 +495,3 @@ func (p *Pool) closeDatagrams() {
 	g.closeFlows()
 	p.wakeTender()
 }
-
-// SlotToConnect asks a node how long this client should wait before it connects, so that a fleet's handshakes are spread out.
-// That is 0 if it has a connection, or if its calls need one anyway. The node's answer holds until that time has come.
-func (p *Pool) SlotToConnect(ctx context.Context, limit time.Duration) (time.Duration, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	g := p.grams
-	if !p.usesDatagrams() || !p.lacksMain() {
-		return 0, nil
-	}
-	if now := p.rt.Elapsed(); g.slot == 0 || now > g.slot+slotLasts {
-		var reply *pb.Reply
-		var err error
-		p.unlocked(func() { reply, err = p.pingWithin(ctx, limit, func(w *Call) { w.asksForSlot = true }) })
-		if err != nil {
-			return 0, err
-		}
-		g.slot = p.rt.Elapsed() + min(time.Duration(reply.MoveAfterMs)*time.Millisecond, maxSlotWait)
-	}
-	return max(g.slot-p.rt.Elapsed(), 0), nil
-}
-
-const maxSlotWait, slotLasts = 170 * time.Second, 20 * time.Second

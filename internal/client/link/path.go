@@ -186,7 +186,7 @@ func (p *path) leastResend(copies int, now time.Duration) time.Duration {
 
 // putOff returns when to send a copy that is due at some time. A node that is behind probably has the last one in its queue.
 func (p *path) putOff(due, copiedAt time.Duration) time.Duration {
-	return max(due, min(p.busyUntil, copiedAt+maxResend))
+	return max(due, min(p.busyUntil, copiedAt+max(2*p.queue, maxResend)))
 }
 
 // mayResend is false while a probe is unanswered. More copies would only add to whatever has lost that.

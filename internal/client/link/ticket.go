@@ -105,7 +105,7 @@ type ticketing struct {
 	keepers     int           // So many callers want a connection to stay open.
 	neededUntil time.Duration // A call has needed one lately.
 	soughtAt    time.Duration // The last search that no call waited for began then, unless this is 0.
-	slot        time.Duration // A node has told the client to connect then, unless this is 0.
+	slot        slot
 }
 
 // UseDatagrams lets small calls go without a connection. The store may be nil. It comes before the first call.
@@ -292,7 +292,7 @@ func (p *Pool) askForTicket(now time.Duration) time.Duration {
 // noteConnection sees each new main connection. It is asked for a ticket at once, unless a node has said to wait.
 func (p *Pool) noteConnection() {
 	if g := p.grams; g != nil {
-		if g.slot = 0; !g.toldToWait {
+		if g.slot = (slot{}); !g.toldToWait {
 			g.askAt = 0
 		}
 		p.askForTicket(p.rt.Elapsed())

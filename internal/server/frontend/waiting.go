@@ -19,6 +19,8 @@ const (
 	writesOneIn = 4
 	// The window has as many places as the loop has lately answered calls in windowTime, and at least leastWindow.
 	windowTime, leastWindow = 100 * time.Millisecond, 512
+	// A read of a head takes only a seat, of which a place has so many. It mostly waits for a round trip to the followers, and any number share that.
+	seatsOfPlace = 8
 	// A call gives its place up after one to two of these. Otherwise those for a shard without a leader would stop all others.
 	leaseTime = 150 * time.Millisecond
 	// maxWaiting bounds each line.
@@ -30,7 +32,7 @@ type waiting struct {
 	endingDoubt, writing line
 	// delay is how long the oldest of them has waited, or 0 if none does.
 	delay time.Duration
-	// places counts the calls that have been begun, and not answered, in this lease and in the one before, by its lowest bit.
+	// places counts the seats of the calls that have been begun, and not answered, in this lease and in the one before, by its lowest bit.
 	places    [2]int
 	lease     uint64
 	leaseEnds time.Duration
@@ -71,8 +73,15 @@ func (w *waiting) enqueue(r *received) {
 
 func (w *waiting) any() bool { return w.endingDoubt.len()+w.writing.len() > 0 }
 
-// freePlaces returns how many more calls the window has room for.
-func (l *loop) freePlaces() int {
+func seatsFor(request *pb.Request) int {
+	if read := request.GetRead(); read != nil && read.Limit == 0 {
+		return 1
+	}
+	return seatsOfPlace
+}
+
+// freeSeats returns how many more the window has.
+func (l *loop) freeSeats() int {
 	w, size := &l.port.waiting, leastWindow
 	if l.now >= w.leaseEnds {
 		w.lease, w.leaseEnds = w.lease+1, l.now+leaseTime
@@ -81,7 +90,7 @@ func (l *loop) freePlaces() int {
 	if between := l.answers.between; between > 0 {
 		size = max(size, int(windowTime/between))
 	}
-	return max(size-w.places[0]-w.places[1], 0)
+	return max(size*seatsOfPlace-w.places[0]-w.places[1], 0)
 }
 
 // portQueue estimates how long a new datagram would wait for its answer. It is 0 unless it would have to wait for a place.
@@ -95,23 +104,23 @@ func (l *loop) portQueue() time.Duration {
 // leave takes a call that has been answered out of the window. A ping has never had a place.
 func (w *waiting) leave(r *received) {
 	if r.lease != 0 && r.lease+1 >= w.lease {
-		w.places[r.lease%2]--
+		w.places[r.lease%2] -= r.seats
 	}
 }
 
 // beginWaiting gives the waiting calls their share of a turn. It reports whether the next turn could begin more at once.
 func (l *loop) beginWaiting() (more bool) {
 	w := &l.port.waiting
-	free := l.freePlaces()
-	n := min(free, maxBegun, w.endingDoubt.len()+w.writing.len())
-	for range n {
+	free := l.freeSeats()
+	for n := 0; n < maxBegun && free > 0 && w.any(); n++ {
 		q := &w.endingDoubt
 		if w.begun++; q.len() == 0 || w.begun%writesOneIn == 0 && w.writing.len() > 0 {
 			q = &w.writing
 		}
 		r := q.take()
-		r.lease = w.lease
-		w.places[w.lease%2]++
+		r.lease, r.seats = w.lease, seatsFor(r.Request)
+		w.places[w.lease%2] += r.seats
+		free -= r.seats
 		l.begin(r)
 	}
 	w.delay = 0
@@ -120,5 +129,5 @@ func (l *loop) beginWaiting() (more bool) {
 			w.delay = max(w.delay, l.now-q.calls[q.first].sentAt)
 		}
 	}
-	return n < free && w.any()
+	return free > 0 && w.any()
 }

@@ -1,0 +1,75 @@
+package link
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+const (
+	maxSlotWait, slotLasts = 170 * time.Second, 20 * time.Second
+	// A client that finds the network full at its time comes later, by up to so many times the delay.
+	putOffByDelays = 20
+)
+
+// slot is a client's time to connect, which a node has given it. The zero value is none. It does no I/O.
+type slot struct {
+	at time.Duration
+	// latest bounds how far the client puts that off. It is 0 if the node has seen no crowd.
+	latest time.Duration
+}
+
+func newSlot(now, after time.Duration) slot {
+	if after == 0 {
+		return slot{at: now}
+	}
+	return slot{at: now + min(after, maxSlotWait), latest: now + maxSlotWait}
+}
+
+func (s *slot) holds(now time.Duration) bool { return s.at != 0 && now <= s.at+slotLasts }
+
+// wait returns what is left of it. A node can't know how many handshakes the network has room for, so a crowd heeds its congestion too.
+func (s *slot) wait(now, congestion time.Duration) time.Duration {
+	if now >= s.at && now < s.latest && congestion > 0 {
+		s.at = min(now+host.Jitter(putOffByDelays*congestion), s.latest)
+	}
+	return max(s.at-now, 0)
+}
+
+// SlotToConnect asks a node how long this client should wait before it connects, so that a fleet's handshakes are spread out.
+// That is 0 if it has a connection, or if its calls need one anyway. The node's answer holds until that time has come.
+func (p *Pool) SlotToConnect(ctx context.Context, limit time.Duration) (time.Duration, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := p.grams
+	if !p.usesDatagrams() || !p.lacksMain() {
+		return 0, nil
+	}
+	if !g.slot.holds(p.rt.Elapsed()) {
+		var after uint32
+		var err error
+		p.unlocked(func() {
+			reply, failure := p.pingWithin(ctx, limit, func(w *Call) { w.asksForSlot = true })
+			after, err = reply.GetMoveAfterMs(), failure
+		})
+		if err != nil {
+			return 0, err
+		}
+		g.slot = newSlot(p.rt.Elapsed(), time.Duration(after)*time.Millisecond)
+	}
+	now := p.rt.Elapsed()
+	return g.slot.wait(now, g.path.congestion(now)), nil
+}
+
+// Backlog is how much longer a call by datagram may well take, by what its node and the network have lately shown.
+// One that is made anew goes to the end of the same queues.
+func (p *Pool) Backlog() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.usesDatagrams() {
+		return 0
+	}
+	path, now := &p.grams.path, p.rt.Elapsed()
+	return max(path.busyUntil-now, 0) + 4*path.congestion(now)
+}
