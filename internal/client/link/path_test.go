@@ -138,3 +138,45 @@ func TestTheGenerationIsPredictedForOneRotationOnly(t *testing.T) {
 		must.Equal(t, got, want)
 	}
 }
+
+func TestALatePongStretchesThePathsTimesForAWhile(t *testing.T) {
+	const now, delay = time.Hour, 600 * time.Millisecond
+	p := newPath(0)
+	p.timeNetwork(leastDelay-1, now)
+	must.Equal(t, p.quiet(now), minProbeWait)
+	p.timeNetwork(delay, now)
+	must.Equal(t, p.quiet(now), minProbeWait+2*delay)
+	must.Equal(t, p.pongWait(now), minProbeWait+2*delay)
+	must.Equal(t, p.quiet(now+congestedFor), minProbeWait)
+	p.timeNetwork(time.Minute, now)
+	must.Equal(t, p.congestion(now), maxDelay)
+	p.timeNetwork(time.Millisecond, now)
+	must.Equal(t, p.congestion(now), 0)
+}
+
+func TestOnlyACrowdPutsItsConnectionsOffForAFullNetworkAndNotForEver(t *testing.T) {
+	const asked = time.Hour
+	alone := newSlot(asked, 0)
+	must.Equal(t, alone.wait(asked, maxDelay), 0)
+
+	s := newSlot(asked, time.Second)
+	must.Equal(t, s.wait(asked, maxDelay), time.Second)
+	must.Equal(t, s.wait(asked+time.Second, 0), 0)
+	now := asked + time.Second
+	for wait := s.wait(now, maxDelay); wait > 0; wait = s.wait(now, maxDelay) {
+		now += wait
+		must.Equal(t, s.holds(now), true)
+	}
+	must.Equal(t, now, asked+maxSlotWait)
+}
+
+func TestARoutersErrorGivesBackNoTries(t *testing.T) {
+	var p pace
+	p.probed(0)
+	p.probeUnrouted(0)
+	for range 10 {
+		p.dialed(0)
+		p.dialUnrouted(0)
+	}
+	must.Equal(t, p.tries, 9)
+}

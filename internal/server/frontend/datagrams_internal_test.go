@@ -314,3 +314,18 @@ func TestOneNameCannotFillTheFilterForOthers(t *testing.T) {
 	must.Equal(t, taken, noncesOfName)
 	must.Equal(t, falseReplays(t, filters, 20_000) < 100, true) // A few share the thief's count.
 }
+
+func TestTheWindowHasRoomForFarMoreReadsOfHeads(t *testing.T) {
+	r := newPortRig(DefaultLimits)
+	r.crowd(2*seatsOfPlace*leastWindow, &pb.Request{Object: "o", Call: &pb.Request_Read{Read: new(pb.Read)}})
+	for range 2 * seatsOfPlace * leastWindow / maxBegun {
+		r.turn(0)
+	}
+	must.Equal(t, len(r.begun), seatsOfPlace*leastWindow)
+	for len(r.begun) > 0 {
+		r.answerAll()
+		r.turn(0)
+	}
+	must.Equal(t, r.l.port.places, [2]int{})
+	r.holdsNothing(t)
+}

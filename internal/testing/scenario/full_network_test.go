@@ -1,0 +1,137 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// uplink is a client's network in which a dial first connects, and then shakes hands, as over TCP. It may lose its route.
+type uplink struct {
+	*machine.Process
+	unrouted   bool
+	handshakes int
+}
+
+func (u *uplink) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	if u.unrouted {
+		return nil, syscall.ENETUNREACH
+	}
+	if !host.Sleep(ctx, u.Process, u.Machine.Delay) || !link.Reached(ctx) {
+		return nil, context.Canceled
+	}
+	u.handshakes++
+	return u.Process.Dial(ctx, address, role, timeout)
+}
+
+func (u *uplink) DialFlow(ctx context.Context, address string) (transport.Flow, error) {
+	if u.unrouted {
+		return nil, syscall.ENETUNREACH
+	}
+	return u.Process.DialFlow(ctx, address)
+}
+
+// restartOnUplink is restart, with a new process that uses one.
+func (k *ticketed) restartOnUplink() *uplink {
+	k.process.PowerOff()
+	k.process = k.Start(k.identity, func(p *machine.Process) { p.NewSignal().Wait(p.Context(), host.Forever) })
+	u := &uplink{Process: k.process}
+	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: k.credentials, Addresses: k.addresses}, func(s *setup.Client) {
+		s.Runtime, s.Network, s.Dir = k.process, u, k.process.Dir(k.disk)
+	}))
+	return u
+}
+
+func (k *ticketed) readHead() *pending[ledgerlock.Head] {
+	return begin(k.client, func(context.Context) (ledgerlock.Head, error) { return k.Head(k.process.Context(), object) })
+}
+
+func TestAClientOnAFullNetworkMakesNoHandshake(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second} {
+		for name, lose := range map[string]func(*cluster){
+			"its node answers": func(*cluster) {},
+			"its node is gone": func(c *cluster) { c.a.process.PowerOff(); c.RunFor(3 * time.Second) },
+			"most are lost":    loseFirstDatagrams(5),
+		} {
+			t.Run(fmt.Sprint(delay, " and ", name), func(t *testing.T) {
+				c := newCluster(t)
+				k := c.newTicketed()
+				k.commitsByDatagram()
+				c.RunFor(5 * time.Second) // It has gone to the leader, a.
+				lose(c)
+				u := k.restartOnUplink()
+				k.Delay = delay
+				read := k.readHead()
+				must.Equal(t, c.RunUntil(5*delay+3*time.Second, func() bool { return read.done }), true)
+				c.RunFor(10 * time.Second)
+				must.Equal(t, u.handshakes, 0)
+			})
+		}
+	}
+}
+
+func loseFirstDatagrams(n int) func(*cluster) {
+	return func(c *cluster) {
+		left := n
+		c.OnDatagram = func(d *machine.Datagram) {
+			d.Drop = left > 0
+			left--
+		}
+	}
+}
+
+func TestAHandshakeFollowsIfOnlyTCPPasses(t *testing.T) {
+	for delay, limit := range map[time.Duration]time.Duration{0: time.Second, time.Second: 15 * time.Second} {
+		c := newCluster(t)
+		k := c.newTicketed()
+		u := k.restartOnUplink()
+		k.Delay, k.BlocksUDP = delay, true
+		read := k.readHead()
+		must.Equal(t, c.RunUntil(limit, func() bool { return read.done }), true)
+		must.Equal(t, u.handshakes, 1)
+	}
+}
+
+func TestACallerSoonNoticesThatItsMachineHasARouteAgain(t *testing.T) {
+	for _, outage := range []time.Duration{2 * time.Second, time.Minute, 150 * time.Second, 4 * time.Minute, 11 * time.Minute} {
+		c := newCluster(t)
+		k := c.newTicketed()
+		u := k.restartOnUplink()
+		u.unrouted = true
+		read := k.readHead()
+		c.RunFor(outage)
+		must.Equal(t, read.done, false)
+		u.unrouted = false
+		if !c.RunUntil(time.Second/2+moment, func() bool { return read.done }) {
+			t.Errorf("after %v without a route there is no answer yet", outage)
+		}
+	}
+}
+
+// The simulator's TCP repeats a SYN each second.
+func TestADialSpansTheLongGapsOfAnOutage(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	for _, cut := range []time.Duration{160 * time.Second, 190 * time.Second, 233 * time.Second, 277 * time.Second} {
+		heal := c.Part(k.Machine, c.a.Machine, c.b.Machine, c.c.Machine)
+		read := k.readHead()
+		c.RunFor(cut)
+		heal()
+		if !c.RunUntil(time.Second+2*moment, func() bool { return read.done }) {
+			t.Fatalf("after a cut of %v there is no answer yet", cut)
+		}
+		c.RunFor(time.Minute)
+		k.commitsByDatagram()
+	}
+}
