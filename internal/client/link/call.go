@@ -181,6 +181,9 @@ func (w *Call) Advance(ctx context.Context) (_ *pb.Reply, wait time.Duration, _ 
 		default:
 			return w.reply, 0, nil
 		}
+		if w.lastConn == nil { // It went by datagram. A crowded node has no use for a quick retry.
+			pause += host.Jitter(min(time.Duration(w.reply.GetBusyForMs())*time.Millisecond, maxRetryAfter))
+		}
 		w.refusal = cmp.Or(w.reply.GetDetail(), w.refusal)
 		w.conn, w.reply, w.err = nil, nil, nil
 		w.tries, w.pausing, w.due = w.tries+1, true, w.pool.rt.Elapsed()+pause

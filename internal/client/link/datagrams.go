@@ -411,7 +411,7 @@ func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Durati
 		g.path.measure(took)
 		p.timing.answered(w.size, took, now)
 	}
-	switch delay := g.path.congestion(now); {
+	switch delay := g.path.delay; {
 	case w.copies == 1 && w.request.GetPing() != nil, took < delay:
 		g.path.timeNetwork(took, now)
 	case f.tag != 0 && f.probedAt > w.sentAt && now-f.probedAt > delay: // The pong will take at least this long.

@@ -82,7 +82,7 @@ func (p *pace) refund(now time.Duration) {
 
 func (p *pace) spend(now time.Duration) {
 	if p.tries == 0 || now-p.last > allowanceFor {
-		*p = pace{began: now, excused: p.excused, restarting: p.restarting}
+		*p = pace{began: now, excused: p.excused, restarting: p.restarting, unrouted: p.unrouted}
 	}
 	p.tries, p.last = p.tries+1, now
 	if !p.binds() {

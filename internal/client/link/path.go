@@ -35,6 +35,7 @@ type path struct {
 
 	pongs     int           // This counts the pongs since the last reply to a call.
 	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
+	busyFor   time.Duration // That was so far ahead when it said so.
 	queue     time.Duration // Its last reply said that requests wait this long.
 	// delay is how long the last probe or dial waited in the network's queues, and delayAt when it ended.
 	delay, delayAt time.Duration
@@ -78,6 +79,8 @@ const (
 	maxCopies = 4
 	// A shorter delay than leastDelay is no sign of congestion. One counts for congestedFor, and for at most maxDelay.
 	leastDelay, maxDelay, congestedFor = 100 * time.Millisecond, 2 * time.Second, 15 * time.Second
+	// A node that asks for more patience than this has a lasting crowd.
+	crowdedFrom = time.Second
 )
 
 // sent says that a call has begun.
@@ -147,12 +150,16 @@ func (p *path) timeNetwork(took, now time.Duration) {
 	p.delay, p.delayAt = min(took-2*p.timing.roundTrip, maxDelay), now
 }
 
-// congestion is how long packets have lately waited in the network, or 0.
-func (p *path) congestion(now time.Duration) time.Duration {
-	if p.delay < leastDelay || now-p.delayAt >= congestedFor {
-		return 0
+// congestion is how long packets have lately waited in the network, or 0. A node that asks for long patience may be short of packets
+// too, and a full queue can lose them without a delay. So a share of that counts, until it has passed twice.
+func (p *path) congestion(now time.Duration) (delay time.Duration) {
+	if p.delay >= leastDelay && now-p.delayAt < congestedFor {
+		delay = p.delay
 	}
-	return p.delay
+	if p.busyFor > crowdedFrom && now < p.busyUntil+p.busyFor {
+		delay = max(delay, p.busyFor/(maxBusy/maxDelay))
+	}
+	return delay
 }
 
 // headStart is how long a dial that has reached a machine leaves to the probes, before it shakes hands. A handshake has ten times their packets.
@@ -186,7 +193,7 @@ func (p *path) leastResend(copies int, now time.Duration) time.Duration {
 
 // putOff returns when to send a copy that is due at some time. A node that is behind probably has the last one in its queue.
 func (p *path) putOff(due, copiedAt time.Duration) time.Duration {
-	return max(due, min(p.busyUntil, copiedAt+max(2*p.queue, maxResend)))
+	return max(due, min(p.busyUntil, copiedAt+max(p.busyFor, maxResend)))
 }
 
 // mayResend is false while a probe is unanswered. More copies would only add to whatever has lost that.
@@ -202,8 +209,11 @@ func (p *path) refused() {
 // described takes what any reply of the client's own node says of its load.
 func (p *path) described(now, queue, busyFor time.Duration) {
 	p.queue, p.tookAt = queue, now
-	if busyFor != 0 {
-		p.busyUntil = now + min(busyFor, maxBusy)
+	if busyFor == 0 { // Its earlier word holds for the calls that were under way, but the crowd has passed.
+		p.busyFor = 0
+	} else {
+		p.busyFor = min(busyFor, maxBusy)
+		p.busyUntil = now + p.busyFor
 	}
 }
 
@@ -227,7 +237,7 @@ func (p *path) answered(since time.Duration, callsLeft bool) (resend bool) {
 // ponged says that a probe has been answered, by the client's own node or by one that now takes its place.
 func (p *path) ponged(now time.Duration, own, callsLeft bool) (resend bool) {
 	if p.pongs++; !own {
-		p.pongs, p.busyUntil, p.queue = 0, 0, 0
+		p.pongs, p.busyUntil, p.busyFor, p.queue = 0, 0, 0, 0
 	}
 	return p.recover(now, callsLeft)
 }

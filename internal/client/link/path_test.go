@@ -173,10 +173,11 @@ func TestOnlyACrowdPutsItsConnectionsOffForAFullNetworkAndNotForEver(t *testing.
 func TestARoutersErrorGivesBackNoTries(t *testing.T) {
 	var p pace
 	p.probed(0)
+	p.probed(0)
 	p.probeUnrouted(0)
 	for range 10 {
 		p.dialed(0)
 		p.dialUnrouted(0)
 	}
-	must.Equal(t, p.tries, 9)
+	must.Equal(t, p.tries, 10)
 }

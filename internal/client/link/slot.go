@@ -10,7 +10,9 @@ import (
 const (
 	maxSlotWait, slotLasts = 170 * time.Second, 20 * time.Second
 	// A client that finds the network full at its time comes later, by up to so many times the delay.
-	putOffByDelays = 20
+	putOffByDelays = 10
+	// Its question for that time waits too, by about so many, since others have yet to get their heads.
+	askAfterDelays = 5
 )
 
 // slot is a client's time to connect, which a node has given it. The zero value is none. It does no I/O.
@@ -46,10 +48,14 @@ func (p *Pool) SlotToConnect(ctx context.Context, limit time.Duration) (time.Dur
 	if !p.usesDatagrams() || !p.lacksMain() {
 		return 0, nil
 	}
-	if !g.slot.holds(p.rt.Elapsed()) {
+	if now := p.rt.Elapsed(); !g.slot.holds(now) {
 		var after uint32
 		var err error
+		pause := host.Jitter(2 * askAfterDelays * g.path.congestion(now))
 		p.unlocked(func() {
+			if pause > 0 {
+				host.Sleep(ctx, p.rt, pause) // If ctx ends, the ping says so.
+			}
 			reply, failure := p.pingWithin(ctx, limit, func(w *Call) { w.asksForSlot = true })
 			after, err = reply.GetMoveAfterMs(), failure
 		})

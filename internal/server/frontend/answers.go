@@ -87,7 +87,7 @@ func (l *loop) answer(v *visit, r *received, reply *pb.Reply) {
 
 // markPortBusy is markBusy for a datagram.
 func (l *loop) markPortBusy(v *visit, reply *pb.Reply) {
-	reply.BusyForMs = milliseconds(patienceFor(l.portQueue()))
+	reply.BusyForMs = milliseconds(max(patienceFor(l.portQueue()), l.port.crowd.patience(l.now)))
 	l.markQueue(v, &v.caller, reply)
 }
 

@@ -329,3 +329,55 @@ func TestTheWindowHasRoomForFarMoreReadsOfHeads(t *testing.T) {
 	must.Equal(t, r.l.port.places, [2]int{})
 	r.holdsNothing(t)
 }
+
+func TestOverdueReadsMakeALoopAskForPatienceAndGatherCalls(t *testing.T) {
+	aRead := &pb.Request{Object: "o", Call: &pb.Request_Read{Read: new(pb.Read)}}
+	r := newPortRig(DefaultLimits)
+	patience := func() time.Duration {
+		c := r.newClient("prober")
+		c.send(1, aPing)
+		r.turn(0)
+		ping := r.begun[len(r.begun)-1]
+		stuck := r.begun[:len(r.begun)-1]
+		r.begun = []*call.Call{ping}
+		r.answerAll()
+		r.turn(0)
+		r.begun = stuck
+		heard := c.heard()
+		return time.Duration(heard[len(heard)-1].BusyForMs) * time.Millisecond
+	}
+	stall := func(size int, request *pb.Request) {
+		r.crowd(size, request)
+		for range 3 {
+			r.turn(leaseTime)
+		}
+	}
+	stall(2*crowdReads, commitOf(10, 0))
+	must.Equal(t, patience(), 0)
+	r.answerAll()
+	stall(crowdReads-1, aRead)
+	must.Equal(t, patience(), 0)
+	r.answerAll()
+	stall(crowdReads, aRead)
+	must.Equal(t, patience(), firstPatience)
+	r.answerAll()
+	stall(crowdReads, aRead)
+	must.Equal(t, patience(), firstPatience+6*leaseTime)
+	r.answerAll()
+
+	beginsAtOnce := func() bool {
+		r.crowd(1, aResolve)
+		r.turn(0)
+		defer r.answerAll()
+		return len(r.begun) > 0
+	}
+	r.turn(crowdCalm)
+	must.Equal(t, patience(), 0)
+	must.Equal(t, beginsAtOnce(), true)
+	must.Equal(t, beginsAtOnce(), false)
+	r.turn(crowdRound)
+	must.Equal(t, len(r.begun), 1)
+	r.answerAll()
+	r.turn(crowdLasts)
+	must.Equal(t, beginsAtOnce() && beginsAtOnce(), true)
+}

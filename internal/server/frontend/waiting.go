@@ -20,7 +20,7 @@ const (
 	// The window has as many places as the loop has lately answered calls in windowTime, and at least leastWindow.
 	windowTime, leastWindow = 100 * time.Millisecond, 512
 	// A read of a head takes only a seat, of which a place has so many. It mostly waits for a round trip to the followers, and any number share that.
-	seatsOfPlace = 8
+	seatsOfPlace = 4
 	// A call gives its place up after one to two of these. Otherwise those for a shard without a leader would stop all others.
 	leaseTime = 150 * time.Millisecond
 	// maxWaiting bounds each line.
@@ -34,9 +34,11 @@ type waiting struct {
 	delay time.Duration
 	// places counts the seats of the calls that have been begun, and not answered, in this lease and in the one before, by its lowest bit.
 	places    [2]int
+	reads     [2]int // This counts the reads of heads among them.
 	lease     uint64
 	leaseEnds time.Duration
 	begun     uint
+	crowd     crowd
 }
 
 // line is some calls, oldest first.
@@ -85,7 +87,8 @@ func (l *loop) freeSeats() int {
 	w, size := &l.port.waiting, leastWindow
 	if l.now >= w.leaseEnds {
 		w.lease, w.leaseEnds = w.lease+1, l.now+leaseTime
-		w.places[w.lease%2] = 0
+		w.crowd.noteOverdue(w.reads[w.lease%2], l.now)
+		w.places[w.lease%2], w.reads[w.lease%2] = 0, 0
 	}
 	if between := l.answers.between; between > 0 {
 		size = max(size, int(windowTime/between))
@@ -95,7 +98,7 @@ func (l *loop) freeSeats() int {
 
 // portQueue estimates how long a new datagram would wait for its answer. It is 0 unless it would have to wait for a place.
 func (l *loop) portQueue() time.Duration {
-	if !l.port.any() {
+	if !l.port.isBehind(l.now) {
 		return 0
 	}
 	return l.port.delay + min(l.answers.each, 2*leaseTime)
@@ -104,14 +107,31 @@ func (l *loop) portQueue() time.Duration {
 // leave takes a call that has been answered out of the window. A ping has never had a place.
 func (w *waiting) leave(r *received) {
 	if r.lease != 0 && r.lease+1 >= w.lease {
-		w.places[r.lease%2] -= r.seats
+		w.count(r, -1)
 	}
+}
+
+// count adds a call to the window, or takes it out.
+func (w *waiting) count(r *received, times int) {
+	w.places[r.lease%2] += times * r.seats
+	if r.seats < seatsOfPlace {
+		w.reads[r.lease%2] += times
+	}
+}
+
+// isBehind reports whether calls wait for a place, and not just for a crowd's next round.
+func (w *waiting) isBehind(now time.Duration) bool {
+	return w.any() && (!w.crowd.gathers(now) || w.delay > 2*crowdRound)
 }
 
 // beginWaiting gives the waiting calls their share of a turn. It reports whether the next turn could begin more at once.
 func (l *loop) beginWaiting() (more bool) {
 	w := &l.port.waiting
 	free := l.freeSeats()
+	gathers := w.any() && w.crowd.gathers(l.now)
+	if gathers && w.crowd.awaitsRound(l.Runtime.Now()) {
+		free = 0
+	}
 	for n := 0; n < maxBegun && free > 0 && w.any(); n++ {
 		q := &w.endingDoubt
 		if w.begun++; q.len() == 0 || w.begun%writesOneIn == 0 && w.writing.len() > 0 {
@@ -119,7 +139,7 @@ func (l *loop) beginWaiting() (more bool) {
 		}
 		r := q.take()
 		r.lease, r.seats = w.lease, seatsFor(r.Request)
-		w.places[w.lease%2] += r.seats
+		w.count(r, 1)
 		free -= r.seats
 		l.begin(r)
 	}
@@ -129,5 +149,9 @@ func (l *loop) beginWaiting() (more bool) {
 			w.delay = max(w.delay, l.now-q.calls[q.first].sentAt)
 		}
 	}
-	return free > 0 && w.any()
+	more = free > 0 && w.any()
+	if gathers && !more {
+		w.crowd.endRound(l.Runtime.Now())
+	}
+	return more
 }

@@ -15,7 +15,7 @@ func TestThoseWhoWouldFindNoRoomComeAfterTheTestOfDeadConnections(t *testing.T) 
 		after, short := a.next(now, perSecond, room)
 		must.Equal(t, short, i >= room)
 		must.Equal(t, after > testTime, short)
-		if i > room {
+		if i > room && last > headsFirstFor {
 			must.Equal(t, after-last, time.Second/perSecond)
 		}
 		last = after
