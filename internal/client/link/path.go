@@ -133,6 +133,9 @@ func (p *path) quiet(now time.Duration) time.Duration {
 	if now-p.tookAt < slowFor {
 		expected = max(expected, 2*p.smoothed, 2*p.queue)
 	}
+	if p.busyFor != 0 { // Its silence counts only from the end of the time that it has asked for.
+		return min(expected, maxQuiet) + p.timing.roundTrip*3/2
+	}
 	return min(expected, maxQuiet) + p.trip(now)
 }
 
@@ -183,7 +186,7 @@ func (p *path) resendAfter(copies int, now time.Duration) time.Duration {
 		wait = max(minResend, p.smoothed+4*p.deviation)
 	}
 	wait = min(max(wait, 2*p.queue)<<min(copies-1, 3), maxResend)
-	return max(wait, p.trip(now)) + host.Jitter(wait/4) - wait/8
+	return max(wait, p.timing.roundTrip*3/2, min(p.trip(now), maxResend)) + host.Jitter(wait/4) - wait/8
 }
 
 // leastResend is resendAfter once a pong has shown that nothing holds the call up. A first copy is then due at once, as after TCP's loss probe.

@@ -62,6 +62,8 @@ func TestRandomEventsLeaveAPathThatStillNoticesSilence(t *testing.T) {
 				p.ponged(now, r.IntN(2) == 0, r.IntN(2) == 0)
 			case event == 3:
 				p.described(now, within(5*time.Second), within(time.Minute))
+			case event == 5:
+				p.timeNetwork(within(3*time.Second), now)
 			case event == 4 && p.losesTo(now):
 				p.fallBack(now)
 			default:
@@ -77,7 +79,7 @@ func TestRandomEventsLeaveAPathThatStillNoticesSilence(t *testing.T) {
 			continue
 		}
 		p.sent(now)
-		const bound = maxBusy + maxQuiet + 2*minProbeWait + 4*time.Second
+		bound := maxBusy + maxQuiet + 2*minProbeWait + 4*time.Second + 4*p.congestion(now) // Each of two probes waits twice that.
 		if p.silence(now, now+bound, func(time.Duration, step) {}); p.stage != dark {
 			t.Fatalf("seed %d: after %v of silence the path is %+v", seed, bound, p)
 		}
