@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
 )
@@ -30,6 +32,9 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 		return err
 	}
 	g := new(digest)
+	if count(d.Steps, actPowerOn) > 0 {
+		f.findLeaders()
+	}
 	if ready := time.Since(d.Start); ready > d.Steps[0].At {
 		err = fmt.Errorf("the appliances had their sessions only %v after the start, which is past the first step", ready.Round(time.Millisecond))
 	} else {
@@ -51,6 +56,23 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	tally, finishing := f.finish(err == nil)
 	g.Tally = tally
 	return d.digest(config, digestPath, g, errors.Join(err, finishing))
+}
+
+// findLeaders has each appliance read its head until it would have moved to its leader, where those of an older fleet are.
+// Few do so at once, since a client stays where it is while the network is full.
+func (f *fleet) findLeaders() {
+	const atOnce, reads = 16, 2
+	var readers errgroup.Group
+	readers.SetLimit(atOnce)
+	for _, a := range f.appliances {
+		readers.Go(func() error {
+			for range reads {
+				a.call(func(ctx context.Context) { _, _ = a.client().Head(ctx, a.object) }) // The record has any failure.
+			}
+			return nil
+		})
+	}
+	_ = readers.Wait()
 }
 
 // narrowProfile gives a part its turn of the nodes' addresses, as a site has those of the nodes near it.
