@@ -417,6 +417,9 @@ func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Durati
 	case f.tag != 0 && f.probedAt > w.sentAt && now-f.probedAt > delay: // The pong will take at least this long.
 		g.path.timeNetwork(now-f.probedAt, now)
 	}
+	if reply.Status != pb.Reply_BUSY && reply.Status != pb.Reply_UNAVAILABLE {
+		g.path.served()
+	}
 	p.noteAnswer(w, now)
 	p.dropDatagram(w)
 	if f == g.own && reply.Status == pb.Reply_OK && w.request.Object != "" {

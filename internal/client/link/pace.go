@@ -21,6 +21,8 @@ const (
 	lateGap      = 3 * time.Second
 	// Up to this many probes lie between two dials, since a probe costs a node far less than a handshake.
 	probesPerDial = 7
+	// On a full network at least this many do.
+	probesPerDialIfFull = 3
 	// A machine that has no route looks for one this often.
 	unroutedGap = 250 * time.Millisecond
 	// A kind of try that does not have the next turn leaves this much time for the other to take it.
@@ -36,6 +38,7 @@ type pace struct {
 	scarce       bool          // The gap is far longer than TCP's first waits.
 	unrouted     bool          // The last try was a probe that found no route.
 	began, last  time.Duration // These are the times of the first try and the latest.
+	leastGap     time.Duration // This is 0 unless the network is full. It binds the free tries too.
 	next         time.Duration // No try is made before then.
 }
 
@@ -82,12 +85,19 @@ func (p *pace) refund(now time.Duration) {
 
 func (p *pace) spend(now time.Duration) {
 	if p.tries == 0 || now-p.last > allowanceFor {
-		*p = pace{began: now, excused: p.excused, restarting: p.restarting, unrouted: p.unrouted}
+		*p = pace{began: now, excused: p.excused, restarting: p.restarting, unrouted: p.unrouted, leastGap: p.leastGap}
 	}
 	p.tries, p.last = p.tries+1, now
-	if !p.binds() {
-		return
+	if p.binds() {
+		p.spaceOut(now)
 	}
+	if p.leastGap > 0 {
+		p.next = max(p.next, now+p.leastGap/2+host.Jitter(p.leastGap)*2/3)
+	}
+}
+
+// spaceOut keeps the next try within the allowance.
+func (p *pace) spaceOut(now time.Duration) {
 	gap, age := briskGap, now-p.began
 	if p.restarting {
 		gap = max(maxBackoff, age/restartShare)
@@ -102,7 +112,13 @@ func (p *pace) spend(now time.Duration) {
 	p.next = now + gap + host.Jitter(min(gap, briskGap)/8) - min(gap, briskGap)*3/32
 }
 
-func (p *pace) isDialsTurn() bool { return p.scarce || p.probes >= min(p.dials, probesPerDial) }
+func (p *pace) isDialsTurn() bool {
+	between := min(p.dials, probesPerDial)
+	if p.leastGap > 0 {
+		between = max(between, probesPerDialIfFull)
+	}
+	return p.scarce || p.probes >= between
+}
 
 // dialAt is the time from which a dial may start. Beside says that probes are being sent too.
 func (p *pace) dialAt(beside bool) time.Duration {

@@ -39,6 +39,9 @@ type path struct {
 	queue     time.Duration // Its last reply said that requests wait this long.
 	// delay is how long the last probe or dial waited in the network's queues, and delayAt when it ended.
 	delay, delayAt time.Duration
+	// glimpses counts the dark spells that a pong has ended, less the calls that have been served since. The last ended at glimpsedAt.
+	glimpses   int
+	glimpsedAt time.Duration
 	// These estimate the time that a call takes, as in RFC 6298. They are 0 until one has been answered.
 	smoothed, deviation, tookAt time.Duration
 
@@ -81,6 +84,8 @@ const (
 	leastDelay, maxDelay, congestedFor = 100 * time.Millisecond, 2 * time.Second, 15 * time.Second
 	// A node that asks for more patience than this has a lasting crowd.
 	crowdedFrom = time.Second
+	// After so many glimpses the network counts as having maxDelay, and each one fewer halves that.
+	maxGlimpses = 3
 )
 
 // sent says that a call has begun.
@@ -122,6 +127,7 @@ func (p *path) review(now time.Duration) (_ step, wait time.Duration) {
 		p.unanswered++
 	}
 	p.unanswered, p.probedAt, p.hurried = p.unanswered+1, now, false
+	p.pace.leastGap = 3 * p.congestion(now)
 	p.pace.probed(now)
 	return next, 0
 }
@@ -153,8 +159,8 @@ func (p *path) timeNetwork(took, now time.Duration) {
 	p.delay, p.delayAt = min(took-2*p.timing.roundTrip, maxDelay), now
 }
 
-// congestion is how long packets have lately waited in the network, or 0. A node that asks for long patience may be short of packets
-// too, and a full queue can lose them without a delay. So a share of that counts, until it has passed twice.
+// congestion is how long packets have lately waited in the network, or 0. A full queue can also lose them without a delay, so two other
+// signs count as one: a node's request for long patience, and pongs that get through while calls don't. A link that is cut gives none of these.
 func (p *path) congestion(now time.Duration) (delay time.Duration) {
 	if p.delay >= leastDelay && now-p.delayAt < congestedFor {
 		delay = p.delay
@@ -162,8 +168,14 @@ func (p *path) congestion(now time.Duration) (delay time.Duration) {
 	if p.busyFor > crowdedFrom && now < p.busyUntil+p.busyFor {
 		delay = max(delay, p.busyFor/(maxBusy/maxDelay))
 	}
+	if p.glimpses > 0 && now-p.glimpsedAt < 2*congestedFor {
+		delay = max(delay, maxDelay>>(maxGlimpses-p.glimpses))
+	}
 	return delay
 }
+
+// served says that a call has had a reply that is no refusal.
+func (p *path) served() { p.glimpses = max(p.glimpses-1, 0) }
 
 // headStart is how long a dial that has reached a machine leaves to the probes, before it shakes hands. A handshake has ten times their packets.
 // On a clear network, one more that is lost shows that datagrams don't pass. On a full one, that takes several.
@@ -239,6 +251,9 @@ func (p *path) answered(since time.Duration, callsLeft bool) (resend bool) {
 
 // ponged says that a probe has been answered, by the client's own node or by one that now takes its place.
 func (p *path) ponged(now time.Duration, own, callsLeft bool) (resend bool) {
+	if p.stage == dark {
+		p.glimpses, p.glimpsedAt = min(p.glimpses+1, maxGlimpses), now
+	}
 	if p.pongs++; !own {
 		p.pongs, p.busyUntil, p.busyFor, p.queue = 0, 0, 0, 0
 	}

@@ -9,7 +9,7 @@ import "time"
 
 const (
 	// It is a crowd if so many reads of heads have outlived one lease.
-	crowdReads = 64
+	crowdReads = 32
 	// The patience starts at firstPatience, and grows twice as fast as the time passes, unless crowdCalm passes with no such reads.
 	firstPatience, crowdCalm = time.Second, 15 * time.Second
 	// Rounds of this length go on for crowdLasts after the last.
