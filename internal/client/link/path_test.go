@@ -183,3 +183,29 @@ func TestARoutersErrorGivesBackNoTries(t *testing.T) {
 	}
 	must.Equal(t, p.tries, 10)
 }
+
+func TestAClientWhosePongsPassButNotItsCallsSlowsDown(t *testing.T) {
+	p, now := newPath(0), time.Duration(0)
+	triesIn := func(d time.Duration) (tries int) {
+		p.sent(now)
+		p.silence(now, now+d, func(_ time.Duration, s step) {
+			if s != goDark {
+				tries++
+			}
+		})
+		now += d
+		return tries
+	}
+	must.Equal(t, triesIn(20*time.Second) > 15, true)
+	for range maxGlimpses {
+		p.ponged(now, true, true)
+		triesIn(10 * time.Second)
+	}
+	p.ponged(now, true, true)
+	must.Equal(t, triesIn(20*time.Second) <= 5, true)
+	p.ponged(now, true, true)
+	for range maxGlimpses {
+		p.served()
+	}
+	must.Equal(t, p.congestion(now), 0)
+}
