@@ -27,7 +27,7 @@ const (
 	clientsPerPart = 15_000
 )
 
-func partCount() int { return (*objects + clientsPerPart - 1) / clientsPerPart }
+func partCount() int { return max(*parts, (*objects+clientsPerPart-1)/clientsPerPart) }
 
 type assignment struct {
 	Share     share

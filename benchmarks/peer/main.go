@@ -29,6 +29,7 @@ var (
 	duration = flag.Duration("duration", 15*time.Second, "how long to measure each rate")
 	objects  = flag.Int("objects", 60_000, "how many objects; a fleet has a client for each")
 	inFlight = flag.Int("in-flight", 16384, "the most calls at once in one process, up to half its objects; later ones wait, and the wait counts")
+	parts    = flag.Int("parts", 1, "the least `number` of processes that share a fleet's load")
 	useText  = flag.Bool("text", false, "commit configurations, compressed with Zstandard, in place of random bytes")
 	cold     = flag.Bool("cold", false, "a fleet's clients connect for each commit, and resume their TLS sessions")
 	asJSON   = flag.Bool("json", false, "print the reports as JSON")
