@@ -181,7 +181,7 @@ func (w *Call) Advance(ctx context.Context) (_ *pb.Reply, wait time.Duration, _ 
 		default:
 			return w.reply, 0, nil
 		}
-		if w.lastConn == nil { // It went by datagram. A crowded node has no use for a quick retry.
+		if w.lastConn == nil && w.request.GetRead() != nil { // It went by datagram. A node with a crowd has no use for a quick retry.
 			pause += host.Jitter(min(time.Duration(w.reply.GetBusyForMs())*time.Millisecond, maxRetryAfter))
 		}
 		w.refusal = cmp.Or(w.reply.GetDetail(), w.refusal)

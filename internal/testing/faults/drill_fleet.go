@@ -4,18 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
 )
 
 // Fleet runs one of some equal parts of the appliances, counted from 1, through the drill and its audit.
-// It checks their record, and writes the digest. It sets the configuration's First, Clients, Replays and Watching.
+// It checks their record, and writes the digest. It sets the configuration's First, Clients, AtOnce, Replays and Watching.
 // The load begins as soon as the sessions are open, so that the timetable finds it steady.
 func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, digestPath string) error {
 	if part < 1 || part > parts || parts > d.Appliances || !(d.Rate > 0) || config.Timeout <= 0 || config.Patience <= 0 {
@@ -23,6 +22,7 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	}
 	config.First = d.Appliances * (part - 1) / parts
 	config.Clients = d.Appliances*part/parts - config.First
+	config.AtOnce = min(fleetAtOnce/parts+1, mostAtOnce)
 	config.Replays, config.Watching = d.retains(), d.Watching
 	if err := d.narrowProfile(&config, part); err != nil {
 		return err
@@ -33,11 +33,12 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	}
 	g := new(digest)
 	if count(d.Steps, actPowerOn) > 0 {
-		f.findLeaders()
+		err = inParallel(ctx, f.Patience, f.AtOnce, f.appliances, (*appliance).findLeader)
 	}
-	if ready := time.Since(d.Start); ready > d.Steps[0].At {
+	if ready := time.Since(d.Start); err == nil && ready > d.Steps[0].At {
 		err = fmt.Errorf("the appliances had their sessions only %v after the start, which is past the first step", ready.Round(time.Millisecond))
-	} else {
+	} else if err == nil {
+		slog.Info("the appliances have their sessions", "after", ready.Round(time.Second))
 		f.setRate(d.Rate * float64(f.Clients) / float64(d.Appliances))
 		err = d.follow(ctx, func(s Step) error {
 			if a := acts[s.Act]; a.storm != nil {
@@ -58,21 +59,15 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	return d.digest(config, digestPath, g, errors.Join(err, finishing))
 }
 
-// findLeaders has each appliance read its head until it would have moved to its leader, where those of an older fleet are.
-// Few do so at once, since a client stays where it is while the network is full.
-func (f *fleet) findLeaders() {
-	const atOnce, reads = 16, 2
-	var readers errgroup.Group
-	readers.SetLimit(atOnce)
-	for _, a := range f.appliances {
-		readers.Go(func() error {
-			for range reads {
-				a.call(func(ctx context.Context) { _, _ = a.client().Head(ctx, a.object) }) // The record has any failure.
-			}
-			return nil
-		})
+// fleetAtOnce is how many appliances of a whole fleet are being set up or audited at a time. More would be an overload of their own.
+const fleetAtOnce = 8192
+
+// findLeader reads the head until the client would have moved to its leader, where those of an older fleet are.
+func (a *appliance) findLeader(ctx context.Context) (err error) {
+	for i := 0; i < 2 && err == nil; i++ {
+		_, err = a.client().Head(ctx, a.object)
 	}
-	_ = readers.Wait()
+	return err
 }
 
 // narrowProfile gives a part its turn of the nodes' addresses, as a site has those of the nodes near it.

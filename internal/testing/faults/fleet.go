@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type FleetConfig struct {
 	Victims bool
 	// Timeout limits one call, and Patience the start and the finish.
 	Timeout, Patience time.Duration
+	// AtOnce is how many appliances the start and the finish serve at a time. With 0 it is mostAtOnce.
+	AtOnce int
 	// Aliases are addresses to dial in place of others.
 	Aliases map[string]string
 }
@@ -73,8 +76,7 @@ type fleet struct {
 // Tally counts faults by name.
 type Tally map[string]int
 
-// parallel is how many calls the start and the finish have under way.
-const parallel = 128
+const mostAtOnce = 128
 
 // startFleet returns once every appliance has a session.
 func startFleet(ctx context.Context, config FleetConfig) (f *fleet, err error) {
@@ -90,7 +92,7 @@ func startFleet(ctx context.Context, config FleetConfig) (f *fleet, err error) {
 	for i := range f.Clients {
 		f.appliances = append(f.appliances, newAppliance(f, uint32(f.First+i)))
 	}
-	if err := inParallel(ctx, f.Patience, f.appliances, (*appliance).install); err != nil {
+	if err := inParallel(ctx, f.Patience, f.AtOnce, f.appliances, (*appliance).install); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	f.tasks.Go(f.pace)
@@ -104,11 +106,11 @@ func newWitness(r check.Recorder, admin *profile.Profile) *check.Witness {
 // now is the clock of records. Processes share it, so it is the wall clock.
 func now() int64 { return time.Now().UnixNano() }
 
-func inParallel[T any](ctx context.Context, patience time.Duration, items []T, do func(T, context.Context) error) error {
+func inParallel[T any](ctx context.Context, patience time.Duration, atOnce int, items []T, do func(T, context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallel)
+	group.SetLimit(cmp.Or(atOnce, mostAtOnce))
 	for _, item := range items {
 		group.Go(func() error { return do(item, ctx) })
 	}
@@ -180,7 +182,7 @@ func (f *fleet) finish(audit bool) (Tally, error) {
 }
 
 func (f *fleet) commitEverywhere() error {
-	return inParallel(f.ctx, f.Patience, f.appliances, (*appliance).commitOnce)
+	return inParallel(f.ctx, f.Patience, f.AtOnce, f.appliances, (*appliance).commitOnce)
 }
 
 func (f *fleet) audit() error {
@@ -194,7 +196,7 @@ func (f *fleet) audit() error {
 	unsettled := slices.Collect(maps.Keys(f.unsettled))
 	f.mu.Unlock()
 	// What these calls fail to do is in the record, for the checker to report.
-	_ = inParallel(f.ctx, f.Patience, unsettled, func(p check.Pending, ctx context.Context) error {
+	_ = inParallel(f.ctx, f.Patience, f.AtOnce, unsettled, func(p check.Pending, ctx context.Context) error {
 		_, _ = auditor.Resolve(ctx, p.Object, p.ID)
 		return nil
 	})
@@ -210,7 +212,7 @@ func (f *fleet) audit() error {
 	for i := 0; f.Mixed && i < sharedObjects; i++ {
 		objects = append(objects, f.shared(i))
 	}
-	return inParallel(f.ctx, f.Patience, objects, func(object string, ctx context.Context) error {
+	return inParallel(f.ctx, f.Patience, f.AtOnce, objects, func(object string, ctx context.Context) error {
 		if err := auditor.Audit(ctx, object, readBack); err != nil {
 			return fmt.Errorf("auditing %q: %w", object, err)
 		}

@@ -162,7 +162,7 @@ func (g *guest) leave() error {
 			return fmt.Errorf("an old proof no longer verifies: %w", err)
 		}
 	}
-	if err := inParallel(g.ctx, patience, g.doubts, func(d doubtfulID, ctx context.Context) error {
+	if err := inParallel(g.ctx, patience, mostAtOnce, g.doubts, func(d doubtfulID, ctx context.Context) error {
 		v, err := g.admin.Resolve(ctx, d.Object, d.ID)
 		if d.late && v.Outcome == ledgerlock.Committed {
 			return fmt.Errorf("a request that was sent after its client's revocation has committed: %v", v)
@@ -171,7 +171,7 @@ func (g *guest) leave() error {
 	}); err != nil {
 		return err
 	}
-	return inParallel(g.ctx, patience, []string{g.object, g.heldObject()}, func(object string, ctx context.Context) error {
+	return inParallel(g.ctx, patience, mostAtOnce, []string{g.object, g.heldObject()}, func(object string, ctx context.Context) error {
 		return g.admin.Audit(ctx, object, ledgerlock.Version(len(g.receipts)+len(g.doubts)))
 	})
 }

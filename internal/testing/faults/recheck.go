@@ -25,7 +25,7 @@ func (r *run) recheck(from, to int64) error {
 		return err
 	}
 	r.say("asking again for %d verdicts", len(ids))
-	return inParallel(r.ctx, patience, slices.Collect(maps.Keys(ids)), func(p check.Pending, ctx context.Context) error {
+	return inParallel(r.ctx, patience, mostAtOnce, slices.Collect(maps.Keys(ids)), func(p check.Pending, ctx context.Context) error {
 		v, err := r.admin.Resolve(ctx, p.Object, p.ID)
 		if err = errors.Join(err, v.Cause); v.Outcome == ledgerlock.Unknown && !errors.Is(err, ledgerlock.ErrTooOld) {
 			return fmt.Errorf("resolving %v of %q again: %w", p.ID, p.Object, err)
