@@ -204,14 +204,14 @@ func (j *judge) isRecorded(ctx context.Context, object string, a Answer, s *swee
 
 // hasDigest reports whether a commit's contents have a digest, as far as the cluster still has them.
 func (j *judge) hasDigest(ctx context.Context, object string, a Answer, digest proof.Hash, s *sweep) (bool, error) {
-	if j.isOperator() { // It has no more to go by than if the contents had been dropped.
-		return !a.Deletes, nil
-	}
 	if shared := j.shared.Load(); shared != nil && shared.digest == digest {
 		return a.Verdict.Matches(shared.contents), nil
 	}
 	if a.Deletes {
 		return false, nil
+	}
+	if j.isOperator() { // It has no more to go by than if the contents had been dropped.
+		return true, nil
 	}
 	contents, err := j.Client.Read(ctx, object, a.Version)
 	if isGone(err) {

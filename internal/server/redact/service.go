@@ -11,41 +11,47 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-const (
-	// maxWorkers bounds the contents that are open at once, and the share of a node that operators can take.
-	maxWorkers = 64
-	// maxReport is more than any report or marker takes. Larger contents stay at their leader, unless they are a plan's.
-	maxReport = 128 << 10
-)
+// maxReport is more than any report or marker takes. Larger contents stay at their leader, unless they are a plan's.
+const maxReport = 128 << 10
 
 // Service answers the reads of a node's operators.
 type Service struct {
 	*nodeenv.Env
 	route func(*pb.Request, func(*pb.Reply))
 
-	mu      sync.Mutex
-	waiting []*call.Call // The byte budget of the event loops bounds these.
-	workers int          // Invariant: there is one at least while any call waits.
+	mu            sync.Mutex
+	plans, others queue
+}
+
+// queue has calls, and the goroutines that answer them. The limit on those bounds the contents that are open at once.
+type queue struct {
+	waiting    []*call.Call // The byte budget of the event loops bounds these.
+	workers    int          // Invariant: there is one at least while any call waits.
+	maxWorkers int
 }
 
 // New returns a node's service. Route is route.Router.Ask.
 func New(env *nodeenv.Env, route func(*pb.Request, func(*pb.Reply))) *Service {
-	return &Service{Env: env, route: route}
+	return &Service{Env: env, route: route, plans: queue{maxWorkers: 8}, others: queue{maxWorkers: 512}}
 }
 
 // Serve takes over an admitted read of contents. It never waits.
 func (s *Service) Serve(c *call.Call) {
+	q := &s.others
+	if isOfPlan(c.Request.Object) {
+		q = &s.plans
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.waiting = append(s.waiting, c)
-	if s.workers < maxWorkers {
-		s.workers++
-		s.Runtime.Go(s.work)
+	q.waiting = append(q.waiting, c)
+	if q.workers < q.maxWorkers {
+		q.workers++
+		s.Runtime.Go(func() { s.work(q) })
 	}
 }
 
-func (s *Service) work() {
-	for c := s.next(); c != nil; c = s.next() {
+func (s *Service) work(q *queue) {
+	for c := s.next(q); c != nil; c = s.next(q) {
 		if why := c.Replier.Unwanted(); why != "" {
 			c.Busy(why)
 		} else {
@@ -55,16 +61,16 @@ func (s *Service) work() {
 }
 
 // next returns nil if the worker is to end.
-func (s *Service) next() *call.Call {
+func (s *Service) next(q *queue) *call.Call {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.waiting) == 0 {
-		s.waiting = nil
-		s.workers--
+	if len(q.waiting) == 0 {
+		q.waiting = nil
+		q.workers--
 		return nil
 	}
-	c := s.waiting[0]
-	s.waiting = s.waiting[1:]
+	c := q.waiting[0]
+	q.waiting = q.waiting[1:]
 	return c
 }
 
@@ -88,15 +94,19 @@ func (s *Service) read(original *pb.Request) *pb.Reply {
 	}
 	object, limit := request.Object, int(read.Room)
 	reply := s.ask(request)
-	if reply.LackedRoom(read) {
-		reply.Contents = []*pb.Sealed{{Redacted: []byte(proof.NothingShown)}}
-	} else if len(reply.Contents) == 0 || reply.Contents[0].Transaction == nil {
+	var shown []byte
+	if len(reply.Contents) > 0 && reply.Contents[0].Transaction != nil {
+		var failure *pb.Reply
+		if shown, failure = s.redact(object, open(object, reply, limit)); failure != nil {
+			return failure
+		}
+	} else if !reply.LackedRoom(read) {
 		return reply
-	} else if shown, failure := s.redact(object, open(object, reply, limit)); failure != nil {
-		return failure
-	} else if reply.Contents = []*pb.Sealed{{Redacted: shown}}; shown == nil {
-		reply.Contents[0].Redacted = []byte(proof.NothingShown)
 	}
+	if shown == nil {
+		shown = []byte(proof.NothingShown)
+	}
+	reply.Contents = []*pb.Sealed{{Redacted: shown}}
 	return reply
 }
 
