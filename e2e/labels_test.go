@@ -71,3 +71,21 @@ func TestAReplacedDiskStaysOutAfterARestoreFromAnOlderArchive(t *testing.T) {
 		t.Errorf("the restored register has:\n%s", listed)
 	}
 }
+
+func TestTheRecordGivesBackTheLabelsAndTheReplacementThatARollbackTook(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Production: true, Shards: 1})
+	old := c.admin().enroll("a1", "--write", "fleet/a1/")
+	swap := c.snapshot(c.Machines()...)
+	c.admin().run(ok, "label", "a1", "site=ber", "ring=1")
+	c.admin().run(ok, "token", "create", "--name", "a1", "--replace")
+	c.each(c.Machines(), c.PowerOff)
+	swap()
+	c.each(c.Machines(), c.restart)
+	c.allAnswer()
+	c.admin().resume()
+
+	c.admin().run(ok, "record", "check")
+	c.admin().run(ok, "clients", "a1").says("ring=1,site=ber")
+	old.isRevoked("fleet/a1/x")
+}

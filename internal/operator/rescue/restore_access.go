@@ -89,6 +89,9 @@ func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table) (
 		table.Apply(change)
 		a.others = append(a.others, change)
 	}
+	for _, labels := range register.LostLabels(copied[min(common, len(copied)):], own[common:]) {
+		a.others = append(a.others, &pb.AccessChange{Labels: labels})
+	}
 	if ended := table.EndedIn(outside); ended.SizeVT() > 0 {
 		a.others = append(a.others, ended)
 	}

@@ -103,3 +103,20 @@ func TestARestoreTakesTheRevocationsOfEveryLogAndTheSettingsOfItsOwn(t *testing.
 		must.Equal(t, state.EqualVT(m.Access) && table.Lookup("one").Revoked == 9 && table.Lookup("two").Revoked == 9 && access.Revoked == 2, true)
 	}
 }
+
+func TestARestoreTakesTheLabelsAndTheReplacementsOfAnotherLog(t *testing.T) {
+	labels := func(set string) *pb.AccessChange {
+		return &pb.AccessChange{Labels: []*pb.Labelling{{Names: []string{"x"}, Set: set}}}
+	}
+	root := history{}.revokes("one")
+	other := root.then(labels("a=2,b=2")).then(&pb.AccessChange{Token: &pb.Token{Key: []byte("key"), Name: "x", Replaces: 7}})
+	access, m := root.then(labels("a=1")).gather(t, 2, other)
+	table := register.NewTable()
+	for _, encoded := range access.Restore(m, "", "admin", time.Unix(1, 0), false) {
+		change := new(pb.AccessChange)
+		must.Do(change.UnmarshalVT(encoded))
+		table.Apply(change)
+	}
+	set, _ := table.Labels("x")
+	must.Equal(t, set == "a=1,b=2" && table.Lookup("x").Revoked == 7, true)
+}
