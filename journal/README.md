@@ -171,6 +171,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [admin-log](admin-log.md): Why the admin log is the access log.
 - [keys-in-a-tpm](keys-in-a-tpm.md): P-256 keys, and how the agent keeps one in a TPM.
 - [joining](joining.md): Tokens, the online issuer, and renewals that don't grow the access log.
+- [replacing-an-appliance](replacing-an-appliance.md): A token that ends the old key, and a restore that knows only the token.
 - [admins-record](admins-record.md): One signed series outside the cluster, in place of the files beside a profile.
 
 ## Fleets
@@ -190,6 +191,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [revert-speed](revert-speed.md): Reverting a million objects with two calls each.
 - [agent-machine](agent-machine.md): The agent as a state machine, and what its exhaustive search found.
 - [approvals](approvals.md): Changes that people sign, maintenance windows, and what a lying server could still do.
+- [labels](labels.md): Labels in the access log, whose an object is, and waves as rings.
 - [bundles](bundles.md): A directory as one object, and a check that can't reach the real files.
 - [what-a-fleet-records](what-a-fleet-records.md): Who owns a report, who ran a rollout, and what is a hotfix.
 
