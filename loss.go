@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -204,11 +205,12 @@ func (k *call) submitEvidence(ctx context.Context) error {
 
 // forgetLostPlan gives up the proof of a lost part of a rollout's plan or record, and reports whether the object is one.
 // No application knows those names, and a rollout finds the loss by itself, as on any other machine. The notice for all objects still comes.
+// An operator gives up any proof in that way, since it has only looked, and a survey finds the loss by itself too.
 func (k *call) forgetLostPlan(loss *LossError) bool {
 	_, isRoot := proof.IsPlanRoot(k.object)
 	_, _, _, isPage := proof.CutPlanPage(k.object)
 	_, _, _, isRecord := proof.CutOldSegment(k.object)
-	if !isRoot && !isPage && !isRecord {
+	if !isRoot && !isPage && !isRecord && k.identity.Role != pki.Operator {
 		return false
 	}
 	k.known.heads.Forget(loss.Lost)

@@ -181,6 +181,7 @@ func (v Verdict) Statement() []byte {
 }
 
 // Matches reports whether the proof is about these contents. That of a Reused verdict is about the other contents.
+// An operator's verdict lacks the salt, so it matches nothing.
 func (v Verdict) Matches(contents []byte) bool {
 	if v.fact == nil {
 		return false

@@ -12,7 +12,8 @@ groups:
           # These name the labels that over half of those appliances have, and the rollouts that made their versions.
           shared: &shared >-
             {{ range printf "{__name__=~'ledgerlock_fleet_label_.+', instance=%q, state=%q} > %f / 2" $labels.instance $labels.state $value | query | sortByLabel "key" -}}
-            {{ .Labels.key }}={{ .Labels.value }} ({{ .Value }}). {{ end }}
+            {{ .Labels.key }}={{ .Labels.value }} ({{ .Value }} of its
+            {{ printf "sum(ledgerlock_fleet_label_appliances{instance=%q, key=%q, value=%q}) or vector(0)" .Labels.instance .Labels.key .Labels.value | query | first | value }}). {{ end }}
           rollouts: &rollouts >-
             {{ range printf "{__name__=~'ledgerlock_fleet_rollout_(appliances|contacts)', instance=%q, state=%q} * on (instance, rollout) group_left (message) group without (state) (ledgerlock_fleet_rollout_time_seconds)" $labels.instance $labels.state | query | sortByLabel "rollout" -}}
             {{ .Labels.rollout }} {{ printf "%q" .Labels.message }} ({{ .Value }}). {{ end }}

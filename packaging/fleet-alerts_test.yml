@@ -25,7 +25,7 @@ tests:
     input_series:
       - {series: 'ledgerlock_fleet_appliances{instance="e", state="failed"}', values: 0x3 83x9}
       - {series: 'ledgerlock_fleet_label_appliances{instance="e", key="model", value="x200", state="failed"}', values: _x4 83x9}
-      - {series: 'ledgerlock_fleet_label_appliances{instance="e", key="model", value="x100", state="current"}', values: 217x13}
+      - {series: 'ledgerlock_fleet_label_appliances{instance="e", key="ring", value="1", state="current"}', values: 200x13}
       - {series: 'ledgerlock_fleet_label_appliances{instance="e", key="ring", value="1", state="failed"}', values: _x4 80x9}
       - {series: 'ledgerlock_fleet_label_appliances{instance="e", key="site", value="ber", state="failed"}', values: _x4 41x9}
       - {series: 'ledgerlock_fleet_label_appliances{instance="another", key="site", value="ams", state="failed"}', values: 90x13}
@@ -38,7 +38,7 @@ tests:
           - exp_labels: {severity: critical, instance: e, state: failed}
             exp_annotations:
               summary: 83 appliances have failed to apply their configuration.
-              shared: "model=x200 (83). ring=1 (80). "
+              shared: "model=x200 (83 of its 83). ring=1 (80 of its 280). "
               rollouts: 'r1 "raise the MTU" (83). '
     promql_expr_test:
       - expr: *fired
@@ -53,6 +53,7 @@ tests:
       - {series: 'ledgerlock_fleet_contacts{instance="site", state="online"}', values: 300x5 250x1}
       - {series: 'ledgerlock_fleet_contacts{instance="site", state="off"}', values: 0x5 50x1}
       - {series: 'ledgerlock_fleet_label_contacts{instance="site", key="site", value="ber", state="off"}', values: _x6 50x1}
+      - {series: 'ledgerlock_fleet_label_appliances{instance="site", key="site", value="ber", state="current"}', values: 52x7}
       - {series: 'ledgerlock_fleet_contacts{instance="tenth", state="online"}', values: 270x7}
       - {series: 'ledgerlock_fleet_contacts{instance="tenth", state="off"}', values: 30x7}
     alert_rule_test:
@@ -62,7 +63,7 @@ tests:
           - exp_labels: {severity: critical, instance: site, state: "off"}
             exp_annotations:
               summary: Over 5% of the appliances have gone off within half an hour, and 50 are off now.
-              shared: "site=ber (50). "
+              shared: "site=ber (50 of its 52). "
               rollouts: ""
     promql_expr_test:
       - expr: *fired

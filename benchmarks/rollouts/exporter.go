@@ -63,6 +63,8 @@ func (r rig) timeExporter(ctx context.Context, objects []string, id ledgerlock.I
 	e.await(fmt.Sprintf(`fleet_appliances\{.*state="current"\} %s\n`, regexp.QuoteMeta(strconv.FormatFloat(float64(len(objects)-1), 'g', -1, 64))))
 	fmt.Printf("%s\n%s\nthe slowest of %d scrapes took %s, and the last had %d series\n", regexp.MustCompile(`(?m)^ledgerlock_fleet_count_duration.*`).FindString(e.last),
 		regexp.MustCompile(`VmHWM.*`).Find(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", e.Process.Pid)))), e.scrapes, e.slowest, strings.Count(e.last, "\nledgerlock_"))
+	must.Do(e.Process.Signal(syscall.SIGSTOP))
+	r.time("status --select --by", "failed", 1, "fleet status site/ --template site/{name} --select site --by site --counts")
 }
 
 // scraped is a running exporter.

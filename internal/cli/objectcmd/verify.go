@@ -111,6 +111,8 @@ func checkContents(v ledgerlock.Verdict, contents []byte) error {
 		return cli.CodeBadProof.Errorf("%s", unsignedRejection)
 	case matches, v.Closure != nil && v.Closure.Reason == ledgerlock.Resolved: // Such a closure is about all contents.
 		return nil
+	case !hasSalt(v):
+		return cli.CodeBadProof.Errorf("the verdict is sound, but it has no salt, as when an operator got it, so it can't confirm any contents")
 	}
 	return cli.CodeBadProof.Errorf("the verdict is sound, but it is not about these contents")
 }

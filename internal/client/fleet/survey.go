@@ -198,7 +198,7 @@ func (q *inquiry) describeAll(ctx context.Context, survey Survey, heads []wanted
 		return cmp.Or(err, unasked)
 	}
 	if afterLoss {
-		if err := q.doubtAfterLoss(ctx, agents, rows, contacts); err != nil {
+		if err := q.doubtAfterLoss(ctx, agents, rows, contacts, survey.Rate); err != nil {
 			return err
 		}
 	}
@@ -265,7 +265,7 @@ const mayRunLost = "it may run a later version, which a loss has taken: commit a
 
 // doubtAfterLoss makes a Current appliance Unknown if a loss may have taken a later version, or a later report.
 // It is Current again once its agent is online, and either watches the report's head, or has committed that since any loss of its shard.
-func (f Fleet) doubtAfterLoss(ctx context.Context, agents []sighted, rows []Appliance, contacts []Contact) error {
+func (f Fleet) doubtAfterLoss(ctx context.Context, agents []sighted, rows []Appliance, contacts []Contact, rate float64) error {
 	var doubted []int
 	for i := range rows {
 		vouched := contacts[i].vouchesFor(agents[i].report.reportHeads)
@@ -273,7 +273,9 @@ func (f Fleet) doubtAfterLoss(ctx context.Context, agents []sighted, rows []Appl
 			doubted = append(doubted, i)
 		}
 	}
-	return f.sweep(maxCalls, nil).run(ctx, len(doubted), func(ctx context.Context, n int) error {
+	s := f.sweep(maxCalls, nil)
+	s.rate = rate
+	return s.run(ctx, len(doubted), func(ctx context.Context, n int) error {
 		i := doubted[n]
 		row := &rows[i]
 		receipt, err := f.Client.Receipt(ctx, row.ReportObject, agents[i].report.version)

@@ -241,6 +241,7 @@ func (m *lives) startRun() {
 
 // checkShown requires that no report is better than the truth.
 func (m *lives) checkShown() {
+	m.checkSurveyed()
 	if m.lost || m.counts.Runs == 0 { // There may be no plan.
 		return
 	}
@@ -255,7 +256,6 @@ func (m *lives) checkShown() {
 			m.fail("appliance %d is shown as %s", i, o.Report)
 		}
 	}
-	m.checkSurveyed()
 }
 
 // checkSurveyed requires the same of what pages someone. A clone reports success in its original's place.

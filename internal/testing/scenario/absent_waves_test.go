@@ -183,7 +183,7 @@ func TestEveryRunJudgesAWaveAlike(t *testing.T) {
 				f.RunUntil(3*time.Minute, func() bool { return running.done })
 			}
 			n := f.finish(f.startRun(f.operator()))
-			f.RunFor(3 * time.Second)
+			f.RunFor(overdue) // A failure stops the run while other appliances may still be on trial.
 			trial.Judge(t, f.show(), n.Stopped != "", restarts)
 		})
 	}

@@ -191,3 +191,21 @@ func TestARolloutGoesOnWhileASiteIsSilentAndStopsAtAFailure(t *testing.T) {
 	f.plan.MaxFailed, f.plan.MaxSilent = 0, new(2)
 	f.runs(ledgerlock.StoppedFailed, "applied silent silent applied failed pending")
 }
+
+func TestAnOperatorSeesTheFleetAfterALoss(t *testing.T) {
+	const appliances = 4
+	f := newLivingFleet(t, rand.New(rand.NewPCG(1, 1)), appliances, true)
+	var truths [appliances]rollouts.Appliance
+	for i := range truths {
+		truths[i] = rollouts.Appliance{Fate: rollouts.Applies, On: true}
+		f.Boot(i, &truths[i], false)
+		f.admin.putTo(configOf(i), "new")
+	}
+	f.RunFor(overdue)
+	must.Equal(t, strings.Count(f.olga.survey(&f.memory), "current"), appliances)
+	f.Lose()
+	f.RunFor(overdue)
+	seen := f.olga.survey(&f.memory)
+	must.Equal(t, strings.Count(seen, "current") < appliances, true)
+	must.Equal(t, seen, f.onCall().survey(nil))
+}
