@@ -56,7 +56,7 @@ func (l *loop) turnAway(d *transport.Datagram, reason drop, reply *pb.Reply) {
 // replyByDatagram ends a call.
 func (l *loop) replyByDatagram(r *received) {
 	v := r.visit
-	l.port.leave(r)
+	l.port.leave(r.seating)
 	if reply := l.finish(r); reply != nil {
 		l.answer(v, r, reply)
 	}

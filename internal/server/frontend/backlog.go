@@ -59,6 +59,7 @@ func (p *payer) countParked(charge int) {
 func (r *received) NoteParked() (crowded bool) {
 	if !r.parked {
 		r.parked = true
+		r.vacate()
 		r.from.countParked(r.charge)
 	}
 	b, a := r.from.budget, r.from.account

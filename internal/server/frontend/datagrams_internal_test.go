@@ -39,6 +39,7 @@ func newPortRig(limits Limits) *portRig {
 		Key: func(uint32) (*datagram.TicketKey, bool) { return r.key, false }, Now: r.Now, Ended: func() bool { return false },
 	}}}
 	r.l = &loop{Server: s, handler: r, now: time.Minute, returned: host.NewMailbox[*call.Call](host.Real), port: port{socket: r}}
+	r.l.port.vacated = host.NewMailbox[seating](host.Real)
 	return r
 }
 
@@ -191,6 +192,26 @@ func TestCallsThatGetNoAnswerHoldTheWindowOnlyForAMoment(t *testing.T) {
 	must.Equal(t, beginsIn(0), 10)
 	must.Equal(t, beginsIn(leaseTime+leaseTime/2) >= leastWindow-10, true)
 	r.begun = append(r.begun, stuck[10:]...)
+	for len(r.begun) > 0 {
+		r.answerAll()
+		r.turn(0)
+	}
+	must.Equal(t, r.l.port.places, [2]int{})
+	r.holdsNothing(t)
+}
+
+func TestCallsThatWaitForALeaderLeaveTheWindowAtOnce(t *testing.T) {
+	r := newPortRig(DefaultLimits)
+	r.crowd(2*leastWindow, commitOf(10, 0))
+	for range 10 {
+		r.turn(0)
+	}
+	for _, c := range r.begun[:100] {
+		c.Replier.NoteParked()
+		c.Replier.NoteParked()
+	}
+	r.turn(0)
+	must.Equal(t, len(r.begun), leastWindow+100)
 	for len(r.begun) > 0 {
 		r.answerAll()
 		r.turn(0)

@@ -3,6 +3,7 @@ package frontend
 import (
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -21,7 +22,7 @@ const (
 	windowTime, leastWindow = 100 * time.Millisecond, 512
 	// A read of a head takes only a seat, of which a place has so many. It mostly waits for a round trip to the followers, and any number share that.
 	seatsOfPlace = 4
-	// A call gives its place up after one to two of these. Otherwise those for a shard without a leader would stop all others.
+	// A call gives its place up after one to two of these. Otherwise those for a silent leader would stop all others.
 	leaseTime = 150 * time.Millisecond
 	// maxWaiting bounds each line.
 	maxWaiting = 1 << 15
@@ -39,6 +40,13 @@ type waiting struct {
 	leaseEnds time.Duration
 	begun     uint
 	crowd     crowd
+	vacated   *host.Mailbox[seating] // These have been given up by calls that wait for a leader.
+}
+
+// seating is a call's part of the window. The zero value is that of a call which has none, such as a ping.
+type seating struct {
+	lease uint64 // It has had its seats since this one.
+	seats int
 }
 
 // line is some calls, oldest first.
@@ -85,6 +93,9 @@ func seatsFor(request *pb.Request) int {
 // freeSeats returns how many more the window has.
 func (l *loop) freeSeats() int {
 	w, size := &l.port.waiting, leastWindow
+	for _, s := range w.vacated.Take() {
+		w.leave(s)
+	}
 	if l.now >= w.leaseEnds {
 		w.lease, w.leaseEnds = w.lease+1, l.now+leaseTime
 		w.crowd.noteOverdue(w.reads[w.lease%2], l.now)
@@ -104,18 +115,26 @@ func (l *loop) portQueue() time.Duration {
 	return l.port.delay + min(l.answers.each, 2*leaseTime)
 }
 
-// leave takes a call that has been answered out of the window. A ping has never had a place.
-func (w *waiting) leave(r *received) {
-	if r.lease != 0 && r.lease+1 >= w.lease {
-		w.count(r, -1)
+// vacate gives up the seats of a call that has found no leader. Whichever goroutine owns the call may do so.
+func (r *received) vacate() {
+	if r.visit != nil && r.lease != 0 {
+		r.from.loop.port.vacated.Put(r.seating)
+		r.seating = seating{}
+	}
+}
+
+// leave takes a call out of the window.
+func (w *waiting) leave(s seating) {
+	if s.lease != 0 && s.lease+1 >= w.lease {
+		w.count(s, -1)
 	}
 }
 
 // count adds a call to the window, or takes it out.
-func (w *waiting) count(r *received, times int) {
-	w.places[r.lease%2] += times * r.seats
-	if r.seats < seatsOfPlace {
-		w.reads[r.lease%2] += times
+func (w *waiting) count(s seating, times int) {
+	w.places[s.lease%2] += times * s.seats
+	if s.seats < seatsOfPlace {
+		w.reads[s.lease%2] += times
 	}
 }
 
@@ -139,7 +158,7 @@ func (l *loop) beginWaiting() (more bool) {
 		}
 		r := q.take()
 		r.lease, r.seats = w.lease, seatsFor(r.Request)
-		w.count(r, 1)
+		w.count(r.seating, 1)
 		free -= r.seats
 		l.begin(r)
 	}

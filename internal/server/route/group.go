@@ -95,10 +95,15 @@ func (g *Group) crowdsOthers(c *call.Call) bool {
 	return crowded && (since != 0 && now-since > g.router.Election || g.local.Leaderless() > g.router.Election)
 }
 
-// longUnserved reports whether calls have found no leader for an election time-out, and this node's replica names none.
-func (g *Group) longUnserved() bool {
-	since := time.Duration(g.parkedSince.Load())
-	return since != 0 && g.router.Runtime.Elapsed()-since > g.router.Election && g.local.Leader() == 0
+// awaitsLeader reports whether calls have found no leader for longer than a handover takes, and this node's replica names none within reach.
+func (g *Group) awaitsLeader() bool {
+	r, since := g.router, time.Duration(g.parkedSince.Load())
+	if since == 0 || r.Runtime.Elapsed()-since <= r.Election/10 {
+		return false
+	}
+	leader := g.local.Leader()
+	p := r.Peer(leader)
+	return leader == 0 || leader != r.ID && p != nil && p.Link.Broken()
 }
 
 // noteLongLeaderless takes a member's word that the group has had no leader for an election time-out.
@@ -109,6 +114,7 @@ func (g *Group) noteLongLeaderless() {
 func (g *Group) noteServed() {
 	if g.parkedSince.Load() != 0 { // Every call comes here, so it seldom writes.
 		g.parkedSince.Store(0)
+		g.router.Wake()
 	}
 }
 

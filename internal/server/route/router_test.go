@@ -50,6 +50,20 @@ func TestACallWaitsForALeaderUnlessItWasForwarded(t *testing.T) {
 	})
 }
 
+func TestOnlyScoutsLookForALeaderThatIsOutOfReach(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		router, local := start(r)
+		g := router.Group(1)
+		local.leader = 2 // Nothing listens there.
+		router.Ask(&pb.Request{Shard: 1}, func(*pb.Reply) {})
+		must.Equal(t, g.awaitsLeader(), false)
+		r.Sleep(r.Election / 2)
+		must.Equal(t, g.awaitsLeader(), true)
+		local.leader = r.ID
+		must.Equal(t, g.awaitsLeader(), false)
+	})
+}
+
 func TestACallThatFindsNoLeaderOrNoShardFails(t *testing.T) {
 	envtest.Run(t, func(r *envtest.Rig) {
 		router, _ := start(r)
