@@ -114,7 +114,6 @@ func (g *Group) noteLongLeaderless() {
 func (g *Group) noteServed() {
 	if g.parkedSince.Load() != 0 { // Every call comes here, so it seldom writes.
 		g.parkedSince.Store(0)
-		g.router.Wake()
 	}
 }
 
