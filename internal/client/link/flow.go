@@ -351,7 +351,7 @@ func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 		p.keepHomeAt(f.address, reply.Hello.GetAddress() == f.address)
 	}
 	if g.other != nil {
-		g.other.tag = 0
+		g.other.tag, g.other.probedAt = 0, now // The former own flow stays open for as long as a probe's would.
 	}
 	wasDark := g.path.ponged(now, own, len(g.pending) > 0)
 	if wasDark || !own && f.rescues {

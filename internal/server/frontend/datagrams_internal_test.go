@@ -200,6 +200,19 @@ func TestCallsThatGetNoAnswerHoldTheWindowOnlyForAMoment(t *testing.T) {
 	r.holdsNothing(t)
 }
 
+func TestAPauseOfTheProcessIsNoQueue(t *testing.T) {
+	r := newPortRig(DefaultLimits)
+	r.crowd(3*leastWindow, commitOf(10, 0))
+	r.turn(0)
+	resumedAt := r.l.now + 3*time.Second
+	r.l.RunningSince = func(time.Duration) time.Duration { return resumedAt }
+	r.answerAll()
+	r.turn(3 * time.Second)
+	must.Equal(t, r.l.portQueue(), 0)
+	r.turn(2 * answerWindow)
+	must.Equal(t, r.l.portQueue(), 2*answerWindow)
+}
+
 func TestCallsThatWaitForALeaderLeaveTheWindowAtOnce(t *testing.T) {
 	r := newPortRig(DefaultLimits)
 	r.crowd(2*leastWindow, commitOf(10, 0))

@@ -33,6 +33,8 @@ type Config struct {
 	Limits    Limits
 	Pace      *host.Pace
 	Datagrams Datagrams
+	// RunningSince returns when the process was last paused until. If it is nil, it never was.
+	RunningSince func(now time.Duration) time.Duration
 	// NewHandler is called once for each loop.
 	NewHandler func() Handler
 	// Signer returns what to sign with, and Certificate the certificate of any signer that a reply names.

@@ -32,14 +32,24 @@ type answers struct {
 	each, between time.Duration
 }
 
-// end counts a call that has been answered.
-func (a *answers) end(r *received, now time.Duration) {
+// ranSince is how long the process has run since some time. A pause says nothing of how long the next call will wait,
+// and clients that took it for a queue would put off their copies for seconds.
+func (l *loop) ranSince(then time.Duration) time.Duration {
+	if l.RunningSince != nil && l.now-then > answerWindow {
+		then = max(then, l.RunningSince(l.now))
+	}
+	return max(l.now-then, 0)
+}
+
+// countAnswer counts a call that has been answered.
+func (l *loop) countAnswer(r *received) {
+	a := &l.answers
 	if a.underWay--; r.Reply == nil || r.Reply.Status != pb.Reply_OK || r.Request.Object == "" {
 		return
 	}
-	a.served, a.took = a.served+1, a.took+now-r.Arrived
-	if window, n := now-a.since, time.Duration(a.served); window >= answerWindow {
-		*a = answers{underWay: a.underWay, since: now, each: a.took / n, between: window / n}
+	a.served, a.took = a.served+1, a.took+l.ranSince(r.Arrived)
+	if window, n := l.ranSince(a.since), time.Duration(a.served); window >= answerWindow {
+		*a = answers{underWay: a.underWay, since: l.now, each: a.took / n, between: window / n}
 	}
 }
 

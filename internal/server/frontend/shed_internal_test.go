@@ -13,10 +13,10 @@ import (
 
 // serving returns a loop that answers 1,000 calls a second, each after a time, and has so many under way.
 func serving(each time.Duration, underWay int) *loop {
-	l := &loop{returned: host.NewMailbox[*call.Call](host.Real)}
+	l := &loop{Server: new(Server), returned: host.NewMailbox[*call.Call](host.Real)}
 	for range 1000 {
 		l.now += time.Millisecond
-		l.answers.end(&received{Call: call.Call{Request: &pb.Request{Object: "a"}, Reply: new(pb.Reply), Arrived: l.now - each}}, l.now)
+		l.countAnswer(&received{Call: call.Call{Request: &pb.Request{Object: "a"}, Reply: new(pb.Reply), Arrived: l.now - each}})
 	}
 	l.answers.underWay = underWay
 	return l

@@ -165,7 +165,7 @@ func (l *loop) beginWaiting() (more bool) {
 	w.delay = 0
 	for _, q := range [...]*line{&w.endingDoubt, &w.writing} {
 		if q.len() > 0 {
-			w.delay = max(w.delay, l.now-q.calls[q.first].sentAt)
+			w.delay = max(w.delay, l.ranSince(q.calls[q.first].sentAt))
 		}
 	}
 	more = free > 0 && w.any()

@@ -165,7 +165,7 @@ func Run(ctx context.Context, c Config) error {
 	var ports []transport.Port
 	ports, n.tickets.Off = c.openPorts()
 	n.frontend, err = frontend.Start(n.Ctx, n.Goroutines, frontend.Config{
-		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: c.Loops, Limits: c.Limits, Pace: n.rounds,
+		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: c.Loops, Limits: c.Limits, Pace: n.rounds, RunningSince: n.RunningSince,
 		NewHandler: func() frontend.Handler { return &handler{node: n} },
 		Signer:     n.signer, Certificate: n.verifier.Certificate, Poison: c.Poison,
 		Datagrams: frontend.Datagrams{Ports: ports, Key: n.tickets.Key, Now: n.Clock.Now, Guard: n.guard, Ended: n.dismissed.Load},

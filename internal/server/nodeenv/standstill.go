@@ -30,6 +30,14 @@ func (e *Env) stoodStillUntil(now time.Duration) bool {
 	return ranAt != 0 && now-ranAt > standstillAfter*e.Timeout()
 }
 
+// RunningSince returns when the last pause of the whole process ended, as far as is known at some time. It is 0 or less if there was none.
+func (e *Env) RunningSince(now time.Duration) time.Duration {
+	if e.stoodStillUntil(now) {
+		return now
+	}
+	return time.Duration(e.staleUntil.Load()) - e.Election/2
+}
+
 // MayBeStale reports whether a request that the node read at some time may have waited through a pause of the whole process.
 func (e *Env) MayBeStale(readAt time.Duration) bool {
 	return e.stoodStillUntil(readAt) || readAt < time.Duration(e.staleUntil.Load())
