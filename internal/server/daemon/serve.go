@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -84,7 +83,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
 		Runtime: host.Real, Network: network, Listener: listener, NoDatagrams: f.NoDatagrams, Logger: log, Monitor: collector{watched, ctx},
 		NewPoller: transport.NewSystemPoller, Loops: eventLoops(cores), Poison: raceDetector,
-		Cores: cores, Pace: host.PaceConfig{IdleCores: host.IdleCores(cores), Threads: runtime.GOMAXPROCS(0)},
+		Cores: cores, Pace: paceFor(cores),
 		ProcessorTimes: processorTimes,
 		StoreFS:        vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
 		MarkLevel: func(level uint32) error {

@@ -3,8 +3,10 @@ package daemon
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -19,4 +21,14 @@ func TestAnAddedNodeGetsNoFewerThreadsForFillingItsHost(t *testing.T) {
 	must.Equal(t, isCrowded(f, 4), false)
 	f.Map.Version = 1
 	must.Equal(t, isCrowded(f, 3), false)
+}
+
+func TestASmallNodeThatIsHalfIdleNeedsNoRoundsUnlessItIsCrowded(t *testing.T) {
+	roundAt := func(share, idle float64, threads int) time.Duration {
+		return host.RoundFor(time.Millisecond, idle/spareUnit(share, threads))
+	}
+	must.Equal(t, roundAt(0.75, 0.375, leastThreads), 0)
+	must.Equal(t, roundAt(1, 0.25, leastThreads), time.Millisecond)
+	must.Equal(t, roundAt(8, 0.5, 8), time.Millisecond)
+	must.Equal(t, roundAt(0.5, 0.5, 1), time.Millisecond)
 }

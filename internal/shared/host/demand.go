@@ -10,7 +10,7 @@ const (
 	// measureEvery bounds the cost of measuring, which is a few system calls for each thread.
 	measureEvery = 200 * time.Millisecond
 	// demandHalfLife keeps a garbage collection or a checkpoint from counting for much.
-	demandHalfLife = 300 * time.Millisecond
+	demandHalfLife = time.Second
 )
 
 // IdleCores returns a function that tells how many of its cores this process has lately had no use for. Any goroutine may call it.
