@@ -16,6 +16,8 @@ const (
 	// A crowd first needs its heads and verdicts, and one handshake costs as much as ten of those.
 	// So its first seconds get only a share of the rate.
 	headsFirstFor, headsFirstShare = 15 * time.Second, 8
+	// The test of dead connections sends each a packet, so it leaves the first of those seconds to the calls too.
+	testAfter = 4 * time.Second
 	// Nobody waits for longer than this.
 	latestAppointment = 170 * time.Second
 	// Those who have not come this long after the last time that was given out are no longer expected.
@@ -33,19 +35,18 @@ type appointments struct {
 	expected int
 	// roomAt is when the dead connections will have gone, since the node last found that it lacks room for all who are to come.
 	roomAt time.Duration
+	// wantsTest says that it has found so since it last began a test. That is not to begin before testAt.
+	wantsTest bool
+	testAt    time.Duration
 }
 
 // appoint gives a client its time. A node that would have to turn it away first looks for dead connections (dead.go).
 func (s *Set) appoint() time.Duration {
-	after, short := s.appointments.next(s.Runtime.Elapsed(), s.listener.SpareHandshakes(), s.listener.Room().Left)
-	if short {
-		s.shortage.foreseen.Store(true)
-	}
-	return after
+	return s.appointments.next(s.Runtime.Elapsed(), s.listener.SpareHandshakes(), s.listener.Room().Left)
 }
 
-// next also reports whether those who have yet to come would fill the room. The time is then after a test of the quiet connections.
-func (a *appointments) next(now time.Duration, perSecond, room int) (after time.Duration, short bool) {
+// next returns a time after a test of the quiet connections, if those who have yet to come would fill the room.
+func (a *appointments) next(now time.Duration, perSecond, room int) (after time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	interval := time.Second / time.Duration(perSecond)
@@ -53,12 +54,14 @@ func (a *appointments) next(now time.Duration, perSecond, room int) (after time.
 	if now > a.last+latestArrival {
 		a.expected = 0
 	}
-	short = a.expected >= room
+	short := a.expected >= room
+	a.wantsTest = a.wantsTest || short
 	a.expected++
 	at := max(a.last, now) - burst
 	switch {
 	case short && now >= a.roomAt:
-		a.roomAt = now + testTime + 3*roomCheckEvery // A check begins the test, and another ends it.
+		a.testAt = now + testAfter
+		a.roomAt = a.testAt + testTime + 3*roomCheckEvery // A check begins the test, and another ends it.
 		at = max(at, a.roomAt)
 	case at < now:
 		a.fullRateAt = now + headsFirstFor
@@ -68,9 +71,20 @@ func (a *appointments) next(now time.Duration, perSecond, room int) (after time.
 	at = min(at+interval, now+latestAppointment)
 	a.last = at + burst
 	if at == now+latestAppointment { // The schedule is full, and those beyond it must not all come together.
-		return host.Jitter(latestAppointment), short
+		return host.Jitter(latestAppointment)
 	}
-	return max(at-now, 0), short
+	return max(at-now, 0)
+}
+
+// takeTest reports whether that test is to begin now.
+func (a *appointments) takeTest(now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	due := a.wantsTest && now >= a.testAt
+	if due {
+		a.wantsTest = false
+	}
+	return due
 }
 
 // arrive counts a client that has connected.

@@ -12,9 +12,11 @@ func TestThoseWhoWouldFindNoRoomComeAfterTheTestOfDeadConnections(t *testing.T) 
 	var a appointments
 	var last time.Duration
 	for i := range 1000 {
-		after, short := a.next(now, perSecond, room)
-		must.Equal(t, short, i >= room)
-		must.Equal(t, after > testTime, short)
+		after, short := a.next(now, perSecond, room), i >= room
+		must.Equal(t, a.takeTest(now+testAfter-1), false)
+		must.Equal(t, a.takeTest(now+testAfter), short)
+		must.Equal(t, a.takeTest(now+testAfter), false)
+		must.Equal(t, after > testAfter+testTime, short)
 		if i > room && last > headsFirstFor {
 			must.Equal(t, after-last, time.Second/perSecond)
 		}
@@ -41,8 +43,7 @@ func TestAClientKeepsItsRoomUntilItHasConnected(t *testing.T) {
 			for range tc.arrivals {
 				a.arrive()
 			}
-			_, short := a.next(time.Hour+tc.later, perSecond, room)
-			must.Equal(t, short, tc.short)
+			must.Equal(t, a.next(time.Hour+tc.later, perSecond, room) > testTime, tc.short)
 		})
 	}
 }
@@ -54,7 +55,7 @@ func TestACrowdsHandshakesLeaveItsFirstSecondsToItsCalls(t *testing.T) {
 		var atOnce, early int
 		var last time.Duration
 		for range crowd {
-			switch last, _ = a.next(now, perSecond, 10*crowd); {
+			switch last = a.next(now, perSecond, 10*crowd); {
 			case last == 0:
 				atOnce++
 			case last <= headsFirstFor:

@@ -128,7 +128,6 @@ func (u *untold) take(node uint32) []*pb.Replaced {
 // shortage is what a node knows of its room for clients.
 type shortage struct {
 	arrivals atomic.Int64 // So many clients have connected.
-	foreseen atomic.Bool  // Since the last check, more clients have asked for a time to connect than would have room.
 	// turnedAway is the listener's count at the last check, and turnsAwayUntil is turnedAwayFor after the last check that found it higher.
 	turnedAway, turnsAwayUntil atomic.Int64
 }
@@ -150,7 +149,7 @@ func (s *Set) TestQuietConnections() {
 			rounds = slices.Delete(rounds, 0, 1)
 		}
 		room, arrived := s.listener.Room(), s.shortage.arrivals.Load()
-		switch foreseen := s.shortage.foreseen.Swap(false); {
+		switch foreseen := s.appointments.takeTest(s.Runtime.Elapsed()); {
 		case room.TurnedAway > s.shortage.turnedAway.Load():
 			s.shortage.turnsAwayUntil.Store(int64(s.Runtime.Elapsed() + turnedAwayFor))
 			s.shortage.turnedAway.Store(room.TurnedAway)
