@@ -19,6 +19,8 @@ import (
 //  1. It sweeps up to their horizon. That drops only contents that it has seen replaced.
 //  2. If that is not enough, it reads a whole copy from each of a majority of its group, and keeps none of it.
 //     If those pass a check, are past the end of its log, and would fit in its store's place, it deletes its store and repairs itself as a wiped replica does.
+//
+// A replica whose copy has no room beside a quarantined store takes the second step too, and deletes that store.
 
 // compareRest is how long a replica rests after it has read its peers' copies, as a multiple of the time that this took.
 const compareRest = 10
@@ -61,14 +63,16 @@ func (r *Replica) FindReplacement(ctx context.Context) *Replacement {
 		return nil
 	}
 	empty := s.Stored().Index == 0
-	if empty && r.Store.Log.Size() == 0 { // After a restart, even an empty store's replica holds all segments.
+	quarantined, _ := store.Quarantined(r.Store) // dueReplacement looks again.
+	damaged := empty && len(quarantined) > 0
+	if empty && !damaged && r.Store.Log.Size() == 0 { // After a restart, even an empty store's replica holds all segments.
 		return nil
 	}
 	defer func() { r.nextCompare = began + (1+compareRest)*(r.Runtime.Elapsed()-began) }()
 	_, last := r.tail.end()
 	sources := slices.DeleteFunc(r.peers(), func(m *pb.Member) bool {
 		first := r.offerOf(ctx, m.Node, r.shard)
-		return m.Joining || first.GetProgress().GetSwept() == 0 || first.Offer.GetCommit() <= last.Index
+		return m.Joining || first.GetProgress().GetSwept() == 0 && !damaged || first.GetOffer().GetCommit() <= last.Index
 	})
 	majority := len(slices.DeleteFunc(slices.Clone(shard.Members), (*pb.Member).GetJoining))/2 + 1
 	if len(sources) < majority {
@@ -183,16 +187,21 @@ func (r *Replica) passesCheck(ctx context.Context, node uint32) bool {
 }
 
 // dueReplacement returns a replaceError if the store should go now, or else nil. It is for the replica's goroutine.
-// A store that is quarantined may point into any segment, so a replica that has one would gain nothing.
 func (r *Replica) dueReplacement() error {
 	found := r.replaceable.Swap(nil)
 	if found == nil || found.store != r.store.Load() || r.Runtime.Elapsed() > found.until || !r.outOfRoom() {
 		return nil
 	}
-	if quarantined, err := store.Quarantined(r.Store); err == nil && len(quarantined) == 0 {
-		return replaceError{found}
+	if quarantined, err := store.Quarantined(r.Store); err != nil || len(quarantined) > 0 && !r.mayDelete(quarantined) {
+		return nil
 	}
-	return nil
+	return replaceError{found}
+}
+
+// mayDelete reports whether quarantined stores may go with the one in their place. Nobody may be reading them, or have asked to keep one.
+func (r *Replica) mayDelete(quarantined []store.Config) bool {
+	unread := r.quarantineReaders.Load() == 0 && r.Runtime.Elapsed() >= time.Duration(r.salvagedUntil.Load())
+	return unread && r.store.Load().Stored().Index == 0 && !slices.ContainsFunc(quarantined, store.IsKept)
 }
 
 // deleteStore leaves a replica that is out of its group with an empty store and no log, unless it has promised more than its peers were found to have.

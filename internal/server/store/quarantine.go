@@ -17,7 +17,7 @@ import (
 
 // A damaged store moves to a directory beside its own, whose name has quarantineSuffix. If its replacement is
 // damaged too, that gets the same name and a number. Either may be the last copy of something, so only
-// DropQuarantined deletes them.
+// DropQuarantined deletes them, or Delete once other copies have been found whole.
 
 const quarantineSuffix = ".damaged"
 
@@ -133,6 +133,12 @@ func KeepQuarantined(damaged Config) error {
 		return err
 	}
 	return errors.Join(f.Close(), syncDir(damaged.FS, damaged.Dir))
+}
+
+// IsKept reports whether one of the Quarantined may have that mark.
+func IsKept(damaged Config) bool {
+	_, err := damaged.FS.Stat(damaged.FS.PathJoin(damaged.Dir, wantedFile))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // dropOrKeep deletes one of the Quarantined, or renames it if it is marked or its shard has been split.

@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // One entry has a retry for each of the two damaged records, and the sound replica is down.
@@ -30,15 +32,33 @@ func TestTwoReplicasWithoutRoomGetPastAnEntryThatNeitherCanApply(t *testing.T) {
 	}
 }
 
+func (s *server) restartUnopenableWithoutRoom() {
+	s.kill()
+	s.rotInStore(appliedRow)
+	s.countTables()
+	s.disk.Limit(diskSize, diskSize/4+diskSize/64)
+	s.start()
+}
+
+func TestAReplicaWithoutRoomGivesUpAStoreThatDoesNotOpenOnceAMajorityIsWhole(t *testing.T) {
+	c := newCluster(t)
+	c.sealedVersions(24, 200<<10)
+	c.b.kill()
+	c.a.restartUnopenableWithoutRoom()
+	c.RunFor(time.Minute)
+	must.Equal(t, slices.Contains(must.Get(c.a.store.List("store")), "shard-1.damaged"), true)
+	c.b.start()
+	c.RunFor(time.Minute)
+	must.Equal(t, slices.Contains(must.Get(c.a.store.List("store")), "shard-1.damaged"), false)
+	c.c.kill()
+	c.ends(c.newClient().put("next"), "v25")
+}
+
 func TestTwoReplicasWithoutRoomReplaceStoresThatDoNotOpen(t *testing.T) {
 	c := newCluster(t)
 	c.sealedVersions(24, 200<<10)
 	for _, s := range []*server{c.a, c.b} {
-		s.kill()
-		s.rotInStore(appliedRow)
-		s.countTables()
-		s.disk.Limit(diskSize, diskSize/4+diskSize/64)
-		s.start()
+		s.restartUnopenableWithoutRoom()
 	}
 	c.RunFor(time.Minute)
 	v, _ := c.newClient().put("next").wait()
