@@ -23,8 +23,8 @@ const (
 	leastRoom, roomPerScanned  = 512 << 20, 3
 	usualPercent, leastPercent = 100, 25
 	// Whatever it holds, a heap that could stay within heapBudget does, with budgetPerConnection more for each busy connection.
-	// With Pebble's cache, that makes the manual's 1.5 GiB.
-	heapBudget, budgetPerConnection = 1280 << 20, 30 << 10
+	// With Pebble's cache and memtables, and pages that Go has yet to give back, that makes the manual's 1.5 GiB.
+	heapBudget, budgetPerConnection = 1152 << 20, 30 << 10
 	// A busy node gets busyRoom, as far as that keeps its heap within busyBudget, and budgetPerConnection more for each connection.
 	busyRoom, busyBudget = 700 << 20, 1024 << 20
 )

@@ -10,14 +10,14 @@ func TestOnlyALargeHeapOfContentsIsCollectedSooner(t *testing.T) {
 	const mib = 1 << 20
 	must.Equal(t, garbagePercent(450*mib, 20*mib, false, 0), 100)
 	must.Equal(t, garbagePercent(2000*mib, 900*mib, false, 0), 100) // Many connections make such a heap.
-	must.Equal(t, garbagePercent(800*mib, 20*mib, false, 0), 50)
+	must.Equal(t, garbagePercent(700*mib, 20*mib, false, 0), 50)
 	must.Equal(t, garbagePercent(8000*mib, 20*mib, false, 0), 25)
 }
 
 func TestAHeapThatCanStayWithinTheManualsMemoryDoes(t *testing.T) {
 	const mib = 1 << 20
-	for live := uint64(100 * mib); live <= 1024*mib; live += 4 * mib {
-		must.Equal(t, live+live*uint64(garbagePercent(live, live/2, true, 24))/100 <= 1281*mib, true)
+	for live := uint64(100 * mib); live <= 920*mib; live += 4 * mib {
+		must.Equal(t, live+live*uint64(garbagePercent(live, live/2, true, 24))/100 <= 1153*mib, true)
 	}
 }
 
