@@ -48,7 +48,7 @@ func TestTheRoundFollowsWhatTheProcessorsCanAfford(t *testing.T) {
 		{"anchors that are short", 20_000, 3, 2500 * time.Microsecond, 2 * ms},
 		{"anchors that ask for too much", 20_000, 3, time.Hour, host.MaxRound},
 		{"too few requests to gather", 100, 0, 0, 0},
-		{"so many that a shorter round is full", 100_000, 0, 0, 3 * ms},
+		{"so many that a shorter round is full", 200_000, 0, 0, 3 * ms},
 	} {
 		pace, clock := paceAfter(time.Second, 4, c.perSecond, c.idleCores, c.anchors)
 		if got := pace.Round(); got != c.round || pace.Busy() != (c.perSecond > 20_000) {
