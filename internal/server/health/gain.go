@@ -30,7 +30,7 @@ func Slower(delay, other, election time.Duration) bool {
 	return other < election && delay > max(other+time.Duration(share*float64(other))+budget(election)/10, budget(election)*2/5)
 }
 
-// farSlower is the test for what costs more than a handover: moving clients, naming an anchor to an operator, or blaming a busy node.
+// farSlower is the test for what costs more than a handover: moving clients, or naming an anchor to an operator.
 // It takes twice the delay and 15 ms more.
 func farSlower(delay, other, election time.Duration) bool {
 	return other < election && delay > 2*other+election/20
@@ -43,10 +43,20 @@ func fullness(busy float64, served, election time.Duration) float64 {
 }
 
 // forecast is the peak delay of a node once it leads more calls a second. As in any queue, the delay grows as the room shrinks.
-// So more work costs an idle node nothing, and one that is near its limit a lot. A node's fixed work counts as much as the busy rate.
+// So more work costs an idle node nothing, and one that is near its limit a lot.
 func forecast(c Condition, more, busyRate float64) time.Duration {
-	growth := (leaderCost - 1) * more / (busyRate + c.Applied + (leaderCost-1)*c.Led)
-	return time.Duration(float64(c.Peak) / max(1-growth*c.Fullness/max(1-c.Fullness, leastRoom), 1.0/maxStrain))
+	return time.Duration(float64(c.Peak) / max(1-growth(c, more, busyRate)*c.Fullness/max(1-c.Fullness, leastRoom), 1.0/maxStrain))
+}
+
+// waryForecast is for a node that has more work than its peers. That may be why it is slower, though they seem to have room.
+// So it expects their delay to grow at least as their work would.
+func waryForecast(c Condition, more, busyRate float64) time.Duration {
+	return max(forecast(c, more, busyRate), time.Duration(float64(c.Peak)*min(1+growth(c, more, busyRate), maxStrain)))
+}
+
+// growth is the share by which a node's work grows once it leads more calls a second. Its fixed work counts as much as the busy rate.
+func growth(c Condition, more, busyRate float64) float64 {
+	return (leaderCost - 1) * more / (busyRate + c.Applied + (leaderCost-1)*c.Led)
 }
 
 // Better reports whether a node is clearly a better successor than another, by its delay or else by its load.

@@ -207,13 +207,13 @@ func (j *Judge) compare(delay time.Duration, s Sample, leads int, peers []Peer) 
 	}
 	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(after(a), after(b)) })
 	middle := j.peers[peers[len(peers)/2].ID].report
-	judged, slower := delay, Slower
+	judged, expected := delay, after(peers[len(peers)/2])
 	if workOf(j.own) > max(j.busyRate, unevenBy*workOf(middle)) {
-		slower = farSlower // Its load may be the cause, and would slow the peer as much. Evening that out comes first.
+		expected = waryForecast(conditionOf(middle), share, j.busyRate)
 	} else if j.slowness != nil && leads == 0 {
 		judged += delay / 4 // It looks better without its work, and on the border it would come and go.
 	}
-	if !slower(judged, after(peers[len(peers)/2]), j.election) {
+	if !Slower(judged, expected, j.election) {
 		return nil
 	}
 	cause := causeOf(j.own, middle, slices.ContainsFunc(peers[:len(peers)/2+1], func(p Peer) bool { return p.SameAnchors }))

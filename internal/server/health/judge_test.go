@@ -129,6 +129,20 @@ func TestAMildlySlowNodeGivesWayToPeersWithTimeToSpare(t *testing.T) {
 	must.Equal(t, r.judges[0].DelaysClients(), false)
 }
 
+// On borrowed machines, a node with two shards beside busy loops took 57 ms where its peers took 20, and kept both.
+func TestMoreWorkExcusesOnlyADelayInProportion(t *testing.T) {
+	for write, slow := range map[time.Duration]bool{35 * ms: false, 50 * ms: true} {
+		r := newRig()
+		r.rate, r.forwarded = 4000, [3]float64{4000}
+		calm := Sample{Write: 20 * ms, Busy: 0.7, Served: 13 * ms}
+		r.samples = [3]Sample{calm, calm, calm}
+		r.run(5 * time.Second)
+		r.samples[0].Write = write
+		r.run(5 * time.Second)
+		must.Equal(t, r.everSlow[0], slow)
+	}
+}
+
 // A node that has passed a hot shard on still forwards its calls for a while.
 func TestForwardingExcusesADelayOnlyIfPeersForwardLess(t *testing.T) {
 	for forwarded, slow := range map[[3]float64]bool{{4000, 0, 0}: false, {4000, 4000, 4000}: true} {
