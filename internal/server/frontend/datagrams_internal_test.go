@@ -81,7 +81,11 @@ func (r *portRig) answerAll() {
 func (r *portRig) holdsNothing(t *testing.T) {
 	t.Helper()
 	l := r.l
-	must.Equal(t, fmt.Sprint(len(l.port.byTicket), l.port.assembling, len(l.told), len(l.budget.accounts), l.Held(), l.answers.underWay), "0 0 0 0 0 0")
+	accounts := 0
+	for i := range l.budget.books {
+		accounts += len(l.budget.books[i].accounts)
+	}
+	must.Equal(t, fmt.Sprint(len(l.port.byTicket), l.port.assembling, len(l.told), accounts, l.Held(), l.answers.underWay), "0 0 0 0 0 0")
 }
 
 type rigClient struct {
