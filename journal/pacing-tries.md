@@ -1,6 +1,6 @@
 # A hundred tries in five minutes
 
-**A client that is cut off spends nearly all of its tries in the first two minutes, 1.43 s apart. Callers whose outage ends in the next three wait for up to about 20 s.**
+**A client that is cut off spends nearly all of its tries in the first two minutes, 1.43 s apart. Callers whose outage ends in the next three wait for up to about 8 s. One whose own link is down waits a quarter of a second, however long that lasted.**
 
 ## The problem
 
@@ -27,3 +27,21 @@ Only the last meets both goals. It is fitted to them, and the price is the last 
 - **One dial a round.** A round used to dial the lost node first, and another after it, so that clients returned to their own nodes. That would have halved the rounds. Now a dial that finds the outage over waits 50 ms before its handshake, while the lost node is dialed, or while a probe is sent. A client with a ticket then usually needs no handshake.
 - **A second schedule for restarts.** With 1.43 s alone, `TestRequestsThatWaitedThroughAnOutageAreNotClosed` failed: its shard keeps the old key for 2 s after a restart, and one try went to a node out of reach. A refused connection shows that the network is whole, so such an outage gets the third schedule.
 - **A greeting is no answer.** We first ended the outage at a node's greeting. But a node greets a revoked client too, which made 200 connections in five minutes. Now it takes a reply other than a denial.
+
+## Outages of other lengths
+
+We looked for a schedule that is good for any length, and found that there is none.
+
+**The bound.** Only a packet can show that a silent cut has healed, so a caller waits for as long as the gap that the heal falls in. With 100 tries in 300 s, some gap is 3 s.
+If gaps never shrink, and the one at two minutes is 1.5 s, then 80 tries are gone by then, and some later gap is at least 9 s. The two goals leave no room for more than that.
+
+| Idea | Why not, or what it gives |
+|---|---|
+| The cluster calls the clients that are in doubt | It doesn't know them. Half of a storm's requests never arrived, and no client acknowledges a reply. A NAT that has lost its connections has lost the way back too. And to notice the heal it would have to make the same tries itself. |
+| Any successful exchange ends the outage | It already does, by either transport. But a client that is cut off has none, and appliances share nothing. |
+| Gaps that grow as the root of the time, which give the least mean wait if each doubling of an outage's length is as likely | 1.2 s after 10 s, 4 s after two minutes, and 6.4 s after five. It would miss the storm's goal by more than 0.5 did. |
+| Every try is a dial that stays open for 15 s | TCP's own repeats would leave no gap over a second, at 92 dials. But those are 460 packets. It would meet the goal only by its wording. |
+| **The last nine tries are dials** | TCP repeats a SYN after 1, 3, 7 and 15 s, so the longest wait in minutes 2 to 5 falls from 20 s to 8. That adds about 35 small packets, and saves eight of 1,200 bytes. |
+| **A try that never leaves the machine is free** | An appliance whose own cable, radio or modem is down has no route, and the system says so at once. It then looks four times a second, for an outage of any length. |
+
+A dial's error may come from a router, so it is given back only right after a probe whose socket could not be opened. A client without a ticket therefore gains nothing from the last row.
