@@ -21,12 +21,17 @@ import (
 type uplink struct {
 	*machine.Process
 	unrouted   bool
+	losesDials bool
 	handshakes int
 }
 
 func (u *uplink) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	if u.unrouted {
 		return nil, syscall.ENETUNREACH
+	}
+	if u.losesDials {
+		host.Sleep(ctx, u.Process, timeout)
+		return nil, syscall.ETIMEDOUT
 	}
 	if !host.Sleep(ctx, u.Process, u.Machine.Delay) || !link.Reached(ctx) {
 		return nil, context.Canceled
@@ -79,6 +84,18 @@ func TestAClientOnAFullNetworkMakesNoHandshake(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAPongCountsAlthoughTheNextProbeHasLeft(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	k.commitsByDatagram()
+	c.RunFor(5 * time.Second)
+	c.a.process.PowerOff()
+	u := k.restartOnUplink()
+	k.Delay, u.losesDials = 3200*time.Millisecond, true // That is longer than any gap between probes.
+	read := k.readHead()
+	must.Equal(t, c.RunUntil(30*time.Second, func() bool { return read.done }), true)
 }
 
 func loseFirstDatagrams(n int) func(*cluster) {
