@@ -31,7 +31,7 @@ const (
 	// maxCrowdPause bounds how long a watch waits to ask again, while its node answers the rest of a crowd.
 	maxCrowdPause = time.Second
 	// A watch that waits for its time to connect polls within these bounds. The longer the wait, the larger the fleet.
-	minPoll, maxPoll = 2 * time.Second, 15 * time.Second
+	minPoll, maxPoll = 2 * time.Second, 30 * time.Second
 )
 
 // WatchOption changes a watch's defaults.
@@ -185,7 +185,7 @@ func (w *watch) connect(ctx context.Context, heard *time.Duration) error {
 		if err != nil {
 			return err
 		}
-		every = min(max(wait/4, every), maxPoll, w.heartbeat)
+		every = min(max(wait/2, every), maxPoll, w.heartbeat)
 		if !host.Sleep(ctx, w.rt, min(wait, host.Jitter(every))) {
 			return context.Cause(ctx)
 		}

@@ -169,7 +169,7 @@ func TestOnlyACrowdPutsItsConnectionsOffForAFullNetworkAndNotForEver(t *testing.
 		now += wait
 		must.Equal(t, s.holds(now), true)
 	}
-	must.Equal(t, now, asked+maxSlotWait)
+	must.Equal(t, now >= asked+putOffWithin/2 && now <= asked+putOffWithin, true)
 }
 
 func TestARoutersErrorGivesBackNoTries(t *testing.T) {

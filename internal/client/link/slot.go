@@ -11,6 +11,8 @@ const (
 	maxSlotWait, slotLasts = 170 * time.Second, 20 * time.Second
 	// A client that finds the network full at its time comes later, by up to so many times the delay.
 	putOffByDelays = 10
+	// It comes anyway between half of this time and all of it after it has asked.
+	putOffWithin = 130 * time.Second
 	// Its question for that time waits too, by about so many, since others have yet to get their heads.
 	askAfterDelays = 5
 )
@@ -26,7 +28,7 @@ func newSlot(now, after time.Duration) slot {
 	if after == 0 {
 		return slot{at: now}
 	}
-	return slot{at: now + min(after, maxSlotWait), latest: now + maxSlotWait}
+	return slot{at: now + min(after, maxSlotWait), latest: now + host.Jitter(putOffWithin)}
 }
 
 func (s *slot) holds(now time.Duration) bool { return s.at != 0 && now <= s.at+slotLasts }

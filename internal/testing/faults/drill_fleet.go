@@ -33,11 +33,13 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	}
 	g := new(digest)
 	if count(d.Steps, actPowerOn) > 0 {
-		err = inParallel(ctx, f.Patience, f.AtOnce, f.appliances, (*appliance).findLeader)
+		if late := inParallel(ctx, time.Until(d.Start), movingAtOnce/parts+1, f.appliances, (*appliance).findLeader); late != nil {
+			slog.Warn("not every appliance has found its leader before the start", "error", late)
+		}
 	}
-	if ready := time.Since(d.Start); err == nil && ready > d.Steps[0].At {
+	if ready := time.Since(d.Start); ready > d.Steps[0].At {
 		err = fmt.Errorf("the appliances had their sessions only %v after the start, which is past the first step", ready.Round(time.Millisecond))
-	} else if err == nil {
+	} else {
 		slog.Info("the appliances have their sessions", "after", ready.Round(time.Second))
 		f.setRate(d.Rate * float64(f.Clients) / float64(d.Appliances))
 		err = d.follow(ctx, func(s Step) error {
@@ -60,10 +62,12 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 }
 
 // fleetAtOnce is how many appliances of a whole fleet are being set up or audited at a time. More would be an overload of their own.
-const fleetAtOnce = 8192
+// Fewer find their leaders at a time, since a client stays where it is while the network is full.
+const fleetAtOnce, movingAtOnce = 24576, 4096
 
 // findLeader reads the head until the client would have moved to its leader, where those of an older fleet are.
 func (a *appliance) findLeader(ctx context.Context) (err error) {
+	err = ctx.Err()
 	for i := 0; i < 2 && err == nil; i++ {
 		_, err = a.client().Head(ctx, a.object)
 	}
