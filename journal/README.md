@@ -222,6 +222,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [thousand-machines](thousand-machines.md): The drill on 500 machines, and its rehearsals.
 - [peers-as-a-fleet](peers-as-a-fleet.md): Valkey, PostgreSQL, NATS and etcd with 60,000 mutual TLS clients.
 - [the-load](the-load.md): A real overload, text, and what the load itself costs.
+- [the-tail-at-the-peak](the-tail-at-the-peak.md): A trace of the log and the store at the peak, and where each byte and microsecond goes.
 - [figures-after-datagrams](figures-after-datagrams.md): 0.6 in turns with 0.5 and Valkey: the highest rate, cold commits and storms.
 - [figures-of-0.5](figures-of-0.5.md): What the fixes of 0.5 cost.
 - [figures-of-earlier-releases](figures-of-earlier-releases.md): The figures of the second and third releases.

@@ -41,7 +41,7 @@ The load goes on writing, so the total is compared with what three nodes would h
 | Written by all nodes since their start, MB | 10,971 | 18,103 | |
 | Their CPU, s | 438 | 469 | |
 
-The third run had other changes to the log's writes, so its bytes and CPU don't compare. Its machine was no quieter, but none of these settles whether p99 stays under 50 ms.
+The third run had other changes to the log's writes, so its bytes and CPU don't compare. Its machine was no quieter, but none of these settles whether p99 stays under 50 ms. [A later run](the-tail-at-the-peak.md#growing-and-memory) did.
 
 Giving back 4.1 GB cost 7.1 GB of writes, and about 30 s of CPU. The least is about 3.3 GB: the third of the old logs that stays, and the half of each parent that stays.
 We did not trace the rest. A parent's compaction may rewrite a table once for each level, and again where two steps share it.

@@ -43,6 +43,9 @@ func (s *server) restartUnopenableWithoutRoom() {
 func TestAReplicaWithoutRoomGivesUpAStoreThatDoesNotOpenOnceAMajorityIsWhole(t *testing.T) {
 	c := newCluster(t)
 	c.sealedVersions(24, 200<<10)
+	c.a.kill()
+	c.ends(c.newClient().put("ahead"), "v25")
+	c.RunFor(time.Second)
 	c.b.kill()
 	c.a.restartUnopenableWithoutRoom()
 	c.RunFor(time.Minute)
@@ -51,7 +54,7 @@ func TestAReplicaWithoutRoomGivesUpAStoreThatDoesNotOpenOnceAMajorityIsWhole(t *
 	c.RunFor(time.Minute)
 	must.Equal(t, slices.Contains(must.Get(c.a.store.List("store")), "shard-1.damaged"), false)
 	c.c.kill()
-	c.ends(c.newClient().put("next"), "v25")
+	c.ends(c.newClient().put("next"), "v26")
 }
 
 func TestTwoReplicasWithoutRoomReplaceStoresThatDoNotOpen(t *testing.T) {
