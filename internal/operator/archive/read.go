@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -84,9 +85,24 @@ func (b *Base) Swept(ctx context.Context) []uint64 {
 	return swept
 }
 
+// ownHeads is how many heads the reader of only some parts holds, in about 250 MB. That is a node, which has nothing else to do.
+const ownHeads = 1 << 20
+
+// spillAfter returns the limit for all hashes that gives the wanted parts their heads.
+func (b *Base) spillAfter(only []int) int {
+	if len(only) == 0 {
+		return store.SpillAfter
+	}
+	var share float64
+	for _, i := range only {
+		share += float64(b.Backup.Parts[i].Shard.Last-b.Backup.Parts[i].Shard.First) / math.MaxUint64
+	}
+	return int(min(ownHeads/share, math.MaxInt32))
+}
+
 func (r *reading) readLayer(ctx context.Context, layer *Base) error {
 	b, sink := r.Base, r.sink
-	spill := store.NewSpill(store.SpillAfter)
+	spill := store.NewSpill(b.spillAfter(sink.Only))
 	defer spill.Close()
 	r.assembling, r.batch = host.NewGroup(b.rt), make([][]*pb.RecordPage, len(b.Backup.Parts))
 	if sink.Only != nil {

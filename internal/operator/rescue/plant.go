@@ -79,7 +79,7 @@ type Planting struct {
 }
 
 // All the stores of a Planting share plantingMemory for their rows, within these bounds for each.
-const plantingMemory, leastPlotMemory, mostPlotMemory = 384 << 20, 2 << 20, 32 << 20
+const plantingMemory, leastPlotMemory, mostPlotMemory = 192 << 20, 2 << 20, 32 << 20
 
 // Plant returns once every store and seed is verified and durable. If it fails, none of them may be used.
 func (p Planting) Plant(ctx context.Context) (results []*pb.FetchResult_Shard, _ error) {

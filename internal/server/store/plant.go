@@ -18,7 +18,9 @@ type Planter struct {
 	store   *Store
 	rows    *Import
 	thinner *Thinner // This may be nil.
-	// gather bounds the contents that wait in memory, in bytes.
+	// heads are written as they come. An Import holds them all until its end, since a replica may go on with its store.
+	heads gatherer
+	// gather bounds the contents that wait in memory, and the heads, in bytes.
 	gather int
 	// dropped are the rows that the thinner has named since the last Add.
 	dropped []droppedRow
@@ -36,7 +38,7 @@ type droppedRow struct {
 // A Planter compacts once its deleted rows take 1/buriedShare of the others' space. So that bounds the disk that it needs.
 const buriedShare, leastBuried = 4, 32 << 20
 
-// Plant makes a store that holds about so many bytes of rows in memory, beside its heads. The thinner may be nil.
+// Plant makes a store that holds about so many bytes of rows in memory. The thinner may be nil.
 func Plant(c Config, memory int, thinner *Thinner) (*Planter, error) {
 	tune := c.Tune
 	c.Objects, c.Tune = 1, func(o *pebble.Options) {
@@ -52,7 +54,7 @@ func Plant(c Config, memory int, thinner *Thinner) (*Planter, error) {
 	if s.Stored().Index != 0 || s.HasLeftovers() {
 		return nil, errors.Join(errors.New("a store is there already"), s.Close())
 	}
-	p := &Planter{store: s, rows: s.Import(), thinner: thinner, gather: memory / 2}
+	p := &Planter{store: s, rows: s.Import(), thinner: thinner, heads: gatherer{db: s.db}, gather: memory / 2}
 	if thinner != nil {
 		thinner.dropped = func(at position, size int32) { p.dropped = append(p.dropped, droppedRow{at, size}) }
 	}
@@ -65,6 +67,9 @@ func (p *Planter) Add(frame *pb.Transfer, end Point) error {
 		return err
 	}
 	p.rows.Took(frame.Progress, end.Index)
+	if err := p.takeHeads(); err != nil {
+		return err
+	}
 	if p.thinner != nil {
 		if err := p.thin(frame.Rows); err != nil {
 			return err
@@ -75,6 +80,33 @@ func (p *Planter) Add(frame *pb.Transfer, end Point) error {
 	}
 	return p.store.db.write(0, false, p.rows.gathered.write)
 }
+
+// takeHeads leaves only the state machine's values with the import. Heads come in the order of their keys, and so go into whole files.
+func (p *Planter) takeHeads() error {
+	isHead := func(row *pb.Transfer_Row) bool { return row.Key[0] == objectRow }
+	if !slices.ContainsFunc(p.rows.pending, isHead) {
+		return nil
+	}
+	err := p.store.db.write(0, false, func(db *pebble.DB, b *pebble.Batch) error {
+		for _, row := range p.rows.pending {
+			if !isHead(row) {
+				continue
+			}
+			if err := p.heads.add(db, b, row); err != nil {
+				return err
+			}
+		}
+		if p.heads.size < p.gather/headOverhead {
+			return nil
+		}
+		return p.heads.write(db, b)
+	})
+	p.rows.pending = slices.DeleteFunc(p.rows.pending, isHead)
+	return err
+}
+
+// A head's row takes about headOverhead times its bytes in memory.
+const headOverhead = 2
 
 // thin deletes the contents that some rows replace. Those that still wait in memory never reach the disk.
 func (p *Planter) thin(rows []*pb.Transfer_Row) error {
@@ -150,6 +182,9 @@ func (p *Planter) Finish(end Point) error {
 		return nil
 	}
 	if err := p.reclaim(); err != nil {
+		return err
+	}
+	if err := p.store.db.write(0, false, p.heads.write); err != nil {
 		return err
 	}
 	return p.rows.Finish(end)

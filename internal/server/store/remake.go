@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -66,13 +67,18 @@ func (o *remade) row(key string) *pb.Transfer_Row {
 	return &pb.Transfer_Row{Key: []byte(key), Value: o.appendTo(binary.AppendUvarint(nil, o.modified))}
 }
 
+// requestDecoders spare a restore the allocations for every version that it reads.
+var requestDecoders = sync.Pool{New: func() any { return new(pb.RequestDecoder) }}
+
 // requestSize is that of the request in a row of contents, without compression. A placeholder knows only the stored size, or gives 0.
 func requestSize(key, contents []byte) int {
 	if isPlaceholder(contents) {
 		return parsePlaceholder(key, contents).size
 	}
-	var request pb.Request
-	if request.UnmarshalVTUnsafe(contents) != nil {
+	decoder := requestDecoders.Get().(*pb.RequestDecoder)
+	defer requestDecoders.Put(decoder)
+	request, err := decoder.Decode(contents)
+	if err != nil {
 		return len(contents)
 	}
 	return len(contents) + seal.Saved(request.GetCommit())
