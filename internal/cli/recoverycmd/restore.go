@@ -344,6 +344,9 @@ func confirmationNeeded(a *rescue.Access) string {
 }
 
 func replacedNames(a *rescue.Access) string {
+	if a.Table == nil { // A repeat that only finishes a restore has not read the register.
+		return ""
+	}
 	var names []string
 	for e := range a.Table.MayBeReplaced() {
 		names = append(names, e.Name)

@@ -24,3 +24,9 @@ func TestThePlanOfARestoreRepeatsItsBackupsGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatThatOnlyFinishesAsksForTheConfirmationOfAccess(t *testing.T) {
+	if text := confirmationNeeded(new(rescue.Access)); !strings.Contains(text, "ledgerlock clients") {
+		t.Errorf("it says %q", text)
+	}
+}
