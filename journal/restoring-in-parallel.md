@@ -2,17 +2,59 @@
 
 ## The problem
 
-One machine reads the archive twice, once for the plan and once to confirm it. It writes seeds, rewrites them without dropped contents, and an admin copies them. Each replica then reads its seed twice more.
-Nodes can't fetch their own shards, because a segment and its annexes mix the pages of all ranges, and the chain is checked by replaying every page in order.
+A restore ran at 39 MB/s from the command to service, so 2.2 TB would have taken over 15 hours. One machine read the source twice, once for the plan and once to confirm it. It wrote seeds, and rewrote them without dropped contents. An admin copied them, and each replica read its seed twice more. The first start needed 1.75 times the live disk.
+No step got faster with more nodes. The aim is 170 MB/s for each three nodes, in 1.3 times the live disk.
 
 ## The design
 
-1. In a new format, an annex has the pages of one range. The signed header lists each annex's range, hash and size, so the headers give the plan. A backup's manifest is such a plan already.
-2. `restore` writes folders with a list of parts to fetch, and presigned URLs that expire, in place of seeds. That list determines the stores, so its hash replaces the seed's in the map.
-3. The new nodes start without anchors or Raft. Each checks a part's hash, imports it into an empty store, and deletes that store after any failure. `status` shows their progress.
-4. Only once a majority of each shard has verified its parts does `restore --confirm` retire the old anchors and claim the record. The ceiling of IDs and the access log are final only then, so they reach the nodes with the first `resume`. The wait of two minutes overlaps the import.
-5. Unsigned backups, and sources that nodes can't reach, keep today's way.
+With `restore --fetch`, the nodes' folders come first, with no map. Such a node only listens for the command, reads its parts straight into their stores, and reports a census of each. The command then makes its plan again, ends the old cluster, and hands out the map. [recovery.md](../docs/internals/recovery.md#nodes-that-fetch) has the steps.
 
-## Without a new format
+`Decide` has not changed. It runs once with empty censuses, for the admin, and once with the nodes' own, and the two plans must agree.
 
-A node could skip the first reading of a seed while its store is empty, and `--confirm` could keep the plan's seeds. Importing a node's shards in turn, and deleting each seed, should lower its disk's peak from twice the seeds to about 1.3 times. None of that has been measured.
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What does a node start with? | No map. It gets its first and only one when the old cluster has ended. | A provisional map, and the rest with `resume`, as the first design had it. The control group's founders replay their log on top of the folder's map, so a wiped node would diverge if its map were not the final one. |
+| Where does it import? | Before it runs, into a store that is deleted after any failure | In the replica, as from a seed. The node would need its anchors first, and those may need the old anchors' addresses. |
+| How does it get access? | It asks the command for each object's link, which lasts 15 minutes. | A list of presigned URLs in the folder. For 2.2 TB that has over a million, of about 400 bytes each, and they would have to outlast the slowest restore. |
+| Where is its order? | In the command's first call | In the folder. After damage, `--up-to` would then mean installing every node again. |
+| How many nodes must verify? | All | A majority of each shard. That saves waiting for one host, but the cluster would begin with a repair of the same data. |
+| How does it find its own pages? | The archiver sorts a round's pages by range, and the header lists each annex's ranges. | A new format with a chain for each range. The list is only a hint, so release 0.5 reads such archives, and a false one breaks a chain. |
+| Which backups? | Any that is no salvage, signed or not | Only signed ones, trusted by their hashes. `backup create` signs what the nodes sent, and checks no chain. So a node makes the whole check, with the contents read back from its own store. |
+| Is it the default? | No | A script for release 0.5 expects the command to return with whole folders. |
+
+### Why seeds stay
+
+Both ways share the reading, the checks and `store.Import`, and differ in where the rows go. The aim was to delete the other way, and that failed for three reasons:
+
+- `accept-loss` and `backup seed` need the replica's import of a seed in any case.
+- If the nodes can't reach the source, one seed for each shard is shared by hard links. Finished stores would triple the admin's disk, and a thousand shards would have 3,000 of them open.
+- Leaving out what a loss gave up takes two readings, and a salvage's plan must show its gaps before it is confirmed.
+
+A fetched shard also ends in that import. The entries after its store go into a seed that claims no rows, and the map has that seed's digest. With the seed's real header, a replica whose store had vanished would have gone on from an empty one. The test of that gets version 0 for a committed object.
+
+### Dropped contents
+
+A version is known to be replaced only when the next one has been read. A node that reads once therefore takes it in, and deletes it then. What still waits in memory never reaches the disk. It compacts when deleted rows take a quarter of the others' space.
+
+## What each change gave
+
+These ran once each, with three nodes on 12 cores of a busy machine, so they compare only roughly.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Fetching | 1.4 GB | 13.8 s, and 1.74 times the live disk | 10.0 to 10.7 s, and 1.05 |
+| Fetching | 1.6 GB, a retention of 5 s, 300,000 objects | 22.0 s, and 1.34 | 21.1 s, and 0.95 |
+| Heads go into files as they come, and not into one batch at the end | 2.7 GB and 1.5 GB, with a million and half a million objects | 2.2 GB of memory | 1.2 GB |
+
+The second row was a wrong guess: on shared cores, fetching gains little time. Each of three replicas assembles the pages for itself, where the command did it once, so it took 151 s of the machines' processors in place of 57. It gains when nodes have cores of their own, and the more so the more there are.
+
+## Checks
+
+- `scenario.TestNodesFetchTheirShardsThroughKillsAndNameWhatIsAltered` alters, cuts or deletes 12 objects of an archive in turn, and each part of a backup. Meanwhile it kills nodes and the command, cuts power and breaks connections at random steps. It then looks up every verdict and version. It passed with seeds 1 to 13.
+- `e2e.TestNodesFetchFromABucketAndOnlyThenIsTheOldClusterEnded` has real processes, a bucket that fails, and kills on both sides of the old cluster's end.
+- A loop killed the real command ever later, and some nodes, with an archive that release 0.5 had written. It found a crash in the last note of a repeat, after the cluster was whole. A kill just after the claim may ask for a new token, since the cluster that the first one named has ended by then.
+- A repeat keeps its tag, so the record may get two claims with one tag. It would have answered with the cuts of the first. Only the last counts now.
+
+## A question for separate machines
+
+Do three nodes of four cores reach 170 MB/s with at least 15 GB from a bucket on another machine, do six go faster, and is the limit the nodes or the source? One machine can't tell, since its nodes share their cores, their disk and the source's cache.
