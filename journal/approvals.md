@@ -56,7 +56,19 @@ The search has twelve more sets of bounds. With roots, its cluster forges, repla
 | `rollout --from` | 1.0 s, 73 MB | 13 s, 307 MB | 341 s, 464 MB |
 | `approve new` after one edit, which leaves one object | 0.6 s, 72 MB | 12 s, 224 MB | Not run |
 
-The first row's million takes 25 s on a quiet machine. The approved rollout took 2.1 to 2.6 times as long as that row, which suggests 53 to 65 s there. So the target of 60 s is in doubt until a quiet run.
+The first row's million takes 25 s on a quiet machine. The approved rollout took 2.1 to 2.6 times as long as that row, which suggests 53 to 65 s there.
+
+**One run on 32 quiet cores has missed the target of 60 s, and kept to that of 500 MB.** It had three nodes, `-brief -kinds 1000` and a million objects, and was cut off before the step with one edit.
+
+| Step | Time | The command's CPU | The servers' | Memory |
+|---|--:|--:|--:|--:|
+| A `rollout` of one plain file | 36.2 s | 92 s | 154 s | 474 MB |
+| `approve new` | 51.1 s | 232 s | 205 s | 353 MB |
+| `approve sign` | 28.9 s | 170 s | 149 s | 313 MB |
+| `approve pack` | 47.0 s | 252 s | 8 s | 324 MB |
+| `rollout --from` | 74.7 s | 334 s | 331 s | 451 MB |
+
+The ratio to the first row is 2.06, and that of an unapproved `--from` was 2.1 on the machine that took 25 s. So the approvals seem to cost little here, and the miss is that of `--from` on a slower machine.
 An approval with its path triples contents of 1 KiB, and `rollout --from` opens each file twice. Rolling out straight from the change's one file would spare those opens, and all of `approve pack`.
 
 An approved edit of one line in a bundle of 200 kB cost the agent's link 2.3 to 2.6 kB, with its report. After a restart it cost 18 kB, with the handshakes.

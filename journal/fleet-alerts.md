@@ -1,0 +1,56 @@
+# A fleet that can page someone
+
+In a trial with 300 agents, 83 had failed and 50 were off. No alert fired, and the page said "Healthy". The only profile that could count them could also read every appliance's keys.
+
+## What an operator may read
+
+Reports and plans are ordinary sealed objects, and a report quotes the output of a failed check, which may quote the configuration.
+
+| Option | For | Against |
+|---|---|---|
+| Give operators the keys of reports and plans | No new code on the node | A report can have any name, so no right can tell it from a configuration. It shows the output. A marker can be checked only with the secret of the configuration, which confirms guesses at that. |
+| Agents write a second report, without text | It would have proofs | Twice the commits, nothing from agents of 0.5, and the marker's problem stays |
+| The node runs the survey, and returns counts | One call | Hundreds of megabytes and minutes of work on a node, and a second copy of `show` and `abort` |
+| **The node opens each read, and redacts it** | `fleet status`, `show`, `list` and `abort` stay one piece of code | Redacted contents have no proof |
+
+The last was built. Two parts guard it. `access` takes keys and sealed contents out of every reply to an operator, whatever made that reply, and `redact` adds back a list of known fields. A test keeps that list equal to a report's fields, since a missing one could make an appliance look better.
+
+Three things were not obvious:
+
+- A plan has the unsalted SHA-256 of each object's contents. With the template, that gives away a short password. All digests get one value, and not zero, which a plan reads as another kind of change.
+- A marker's digest would let anyone forge a report, so the node checks it, and says only whether it is genuine.
+- **The first version was stuck after an accepted loss.** The exporter's state directory had proofs of lost reports, and an operator has no command to acknowledge those. It has acted on none, so it now forgets them, and is told of no loss. The survey's own rules for losses still make those appliances `unknown`.
+
+An abort closes an ID on every target, so an operator may close any ID that it knows. To allow only rollouts' IDs, the node would have to read a plan's root for each of a million closures. A closure is never a wrong verdict, so that was left.
+
+A verdict that an operator downloads has no salt. `verify --contents` then said that it was "not about these contents", which was wrong. It now says that it can't tell.
+
+## Counting again and again
+
+A survey takes three calls for each appliance, which is far too much to repeat every few seconds.
+
+| Option | |
+|---|---|
+| Follow the records | Work only for changes. But contacts are in no record, and gaps, losses and markers would each need a rule of their own. |
+| **List all heads, and read only what has changed** | A row depends on three heads, so equal heads give an equal row. Nothing can be missed, and the waves already count in this way. |
+
+The random lives of a rollout now also run such a survey, as an operator with a memory, and require that no harmed appliance is `current`.
+
+**Once a count fails,** dropping the series would end the alert for failed appliances, and keeping them would report health. So troubles stand, and all else becomes `unknown`.
+
+**To bound the series,** the first idea was to keep the largest values of each label. With a thousand equal sites, that loses the one that fails. Values with trouble come first.
+
+**What the failures share** is in an annotation, since a label that changes would page again. With real agents, a lost site showed as `model=x100 (13). site=s3 (17)`, where the model was only the most common one. So each now gives its size too, as in `site=s3 (17 of its 17)`.
+
+## The state of a rollout
+
+`rollouts show` asks every object, which a list can't afford. Runs now record their ends, with a mark or a record of the waves. Nothing can record that a run has died, so there is `unfinished`, and no `running`.
+
+## A limit for silence
+
+Making `--max-silent` an allowance, beyond which the silent count as failed, would have needed no unset value. But `--max-failed 5 --max-silent 0` would then pass five silent appliances. So each has its own limit, and without the flag they share one, as in 0.5.
+
+## Figures
+
+With 120 real agents and Prometheus at the shipped settings, on a busy machine, `LedgerlockAppliancesFailed` fired 33 s after a bad rollout had begun, in one run. It named the model and the ring of the ten failures.
+The dashboard's queries have run against that Prometheus. Grafana itself has not drawn it.
