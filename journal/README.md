@@ -192,6 +192,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [agent-machine](agent-machine.md): The agent as a state machine, and what its exhaustive search found.
 - [approvals](approvals.md): Changes that people sign, maintenance windows, and what a lying server could still do.
 - [labels](labels.md): Labels in the access log, whose an object is, and waves as rings.
+- [fleet-alerts](fleet-alerts.md): Metrics of a fleet, what an operator may read, and a limit for silence.
 - [bundles](bundles.md): A directory as one object, and a check that can't reach the real files.
 - [what-a-fleet-records](what-a-fleet-records.md): Who owns a report, who ran a rollout, and what is a hotfix.
 

@@ -69,6 +69,8 @@ The first row's million takes 25 s on a quiet machine. The approved rollout took
 | `rollout --from` | 74.7 s | 334 s | 331 s | 451 MB |
 
 The ratio to the first row is 2.06, and that of an unapproved `--from` was 2.1 on the machine that took 25 s. So the approvals seem to cost little here, and the miss is that of `--from` on a slower machine.
+With 250,000 files of 3 kB on 8 cores, planning took about 13 s of 34, and committing the rest. The command's profile is flat: 19% for the receipts by which the plan finds unchanged objects and hotfixes, 13% for reading each file twice, and 13% for the collector.
+Commits can't begin before the plan is stored, so 60 s needs a plan without a call for each object, as from a listing that has authors and digests. That is not built.
 An approval with its path triples contents of 1 KiB, and `rollout --from` opens each file twice. Rolling out straight from the change's one file would spare those opens, and all of `approve pack`.
 
 An approved edit of one line in a bundle of 200 kB cost the agent's link 2.3 to 2.6 kB, with its report. After a restart it cost 18 kB, with the handshakes.
