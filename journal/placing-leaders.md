@@ -63,7 +63,7 @@ The first version ran on 8 nodes of 4 cores, with a shard each, and a fleet of 6
 | With two shards each, idle nodes that were slower than the busy ones kept drawing load. | A peer only had to be not slow. | It must be no slower than the busy node. |
 | The worst node's shard went to the second worst. | That was its deputy. | A clearly quicker or idler follower goes first. |
 
-With those changes the model found a cycle on three nodes. Those that carried a third's work looked slow beside it, since it had none. So a node that leads more than its peers must be twice as slow, and the rule for load acts first.
+With those changes the model found a cycle on three nodes. Those that carried a third's work looked slow beside it, since it had none. So a node that led more than its peers had to be twice as slow, and the rule for load acts first. [A warier forecast](the-tail.md#is-giving-way-worth-that) has since replaced that margin.
 
 **The question for a second run:** with those changes, does a node with half its processors give way within 2 s, and stay away, while real hosts take time from others? One machine has no such noise, and the first version passed there.
 
@@ -130,6 +130,6 @@ That wait was at first ten election time-outs. With a time-out of 3 s and a paus
 | 24,500 | 1.51 | 1.44 | 1.36 | 0.76 |
 
 **That misses the goals of 1 s, and of 100 ms for a planned stop.** At the higher rate, the seconds of the node's return had p99s of 0.5 to 1.3 s, and were as bad as its absence or worse.
-It catches up at full speed, on the cores that its peers need, so pacing that is the next thing to try. We did not trace it, nor the planned stop's slowest call.
+It catches up at full speed, on the cores that its peers need, so pacing that is the next thing to try. [Both were traced later](the-tail.md#a-node-that-fails-under-load).
 
 After every node and anchor had been killed at 12,000/s, p50 and p99 were back to 20 and 35 ms within 5 s of `resume`.

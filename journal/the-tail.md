@@ -1,8 +1,105 @@
-# The slowest calls on separate machines
+# The slowest calls: a node that fails, and separate machines
+
+After [the new rounds](one-rule-for-rounds.md) and [leaders that move](placing-leaders.md), three goals were still missed: every verdict within 1 s when a node fails at 70% of the peak, p99 on separate machines, and p99 beside a slow machine.
+A trial build logged each copy, probe and pong of the slow calls, the way of every eighth call, and each node's state ten times a second. [The patch](the-tail.patch) has it.
+
+## A node that fails under load
+
+Four nodes shared 12 cores of a quiet machine, with a real disk and a fleet of 60,000. They saturated at 163,000/s, and `benchmarks/failover.sh` offered 114,000. Each row is one run, and no answer was wrong. Times are in ms.
+
+| Fault | Build | p99 of the run | The worst half second's p50 / p99, while the node is away | And after its return | The slowest call |
+|---|---|--:|--:|--:|--:|
+| Killed | Before | 337 | 23 / 582 | 52 / 494 | 895 |
+| | With changes 2 to 4 | 126 | 28 / 514 | 31 / 133 | 695 |
+| | With 1 to 4 | 115 | 22 / 444 | 23 / 59 | 707 |
+| Paused | Before | 689 | 26 / 553 | 260 / 1,008 | 4,018 |
+| | With 1 to 4 | 429 | 17 / 598 | 29 / 211 | 4,020 |
+
+| | What the trace or the code showed | Change |
+|--:|---|---|
+| 1 | A returning node applied five to ten times as many commits a second as came, on cores that its peers and its own callers needed. | A leader that needs rounds gives it twice the bytes that the group appends (`replica/catchup_pace.go`). |
+| 2 | A client that had left a dead node stayed with a random one for 3 s. A busy client followed a new leader only after up to 45 forwarded calls. | It shuns only the node that it has left. A new leader of the same object inherits the old one's lead, so one call is forwarded. |
+| 3 | Every parked call went round the group every 10 ms, throughout the election. | From 30 ms on, only four scouts do. |
+| 4 | Parked calls kept their places in the window for up to 300 ms, so calls to healthy shards waited. | They leave it when they are parked. |
+| 5 | The calls of 4 s were lost in the paused node's full socket. It woke, took its pause for a queue of 3 s, and its pongs asked for 10 s of patience. | A pause counts towards no queue. |
+| 6 | A planned stop's slowest call took 237 ms. Its client had moved while the call was under way, and its tender then closed the former socket as an old probe's. | That socket stays open. |
+
+Changes 2 to 4 were measured only together.
+
+**Pacing has a price.** Catching up now takes about as long as the absence, in place of a fifth of it, and the group has one copy fewer meanwhile. A second fault, or a planned stop, lifts the pace at once, but then finds more to send.
+The deputy also leads two shards for longer. So only a leader that is short of processor time paces, and never a follower that it would wait for.
+
+| Other ways to pace | Why not |
+|---|---|
+| By entries | A quiet spell's many small entries would take minutes at a busy one's rate of large ones. |
+| By the leader's mean commit time | That rises half a second after the harm has begun. |
+| In the follower | It can't tell whether the majority needs it. |
+| In Raft's storage | That is not told which follower asks. |
+
+We also had the router wake its parked calls as soon as one was served. A leader that parks a call itself then never stopped, which a scenario found. The next look is at most 10 ms away.
 
 ## The question for separate machines
 
-With [the new rounds](one-rule-for-rounds.md), p99 on borrowed machines was 41 to 136 ms at 20,000/s, where the goal is 30. We put that down to machines whose hosts took their time, but never measured what those machines could do at best.
+On borrowed machines p99 was 41 to 136 ms at 20,000/s, where the goal is 30. We put that down to machines whose hosts took their time, but never measured what those machines could do at best.
 How much of the tail is the machines' own, and which calls make up the rest? One machine has no such hosts, and no tunnels. Eight nodes are the fewest that crowd five anchors.
 
-`benchmarks/chain` makes a commit's hops and syncs with none of its work, on the same machines and at the same time as the load. A trial build also logs the way and the time of every eighth call.
+`benchmarks/chain` makes a commit's hops and syncs with none of its work, 120 times a second, on the same machines and at the same time as the load. It calls every node in turn, and so does not avoid a slow one.
+
+### What each setting gains
+
+Eight nodes of 4 cores and five anchors of 2 served a fleet of 60,000 on eight more machines. Each machine's memory was touched first, since a new one is slow to use each page.
+One run changed its settings every 5 or 6 s. Hosts took up to 9% of a node's time, and up to 25% of one load machine's. Cells are p50 / p99 in ms.
+
+| Commits/s | Setting | Callers | The bare chain |
+|--:|---|--:|--:|
+| 20,000 | As shipped | 11.8 / 34 | 8.6 / 17 |
+| | Scheduler slices of 0.3 ms, in place of the kernel's own | 12.0 / 37 | 9.0 / 20 |
+| | No relays | 11.0 / 34 | 8.5 / 20 |
+| | No relays, and a round of at least 2 ms | 12.0 / 38 | 9.0 / 20 |
+| | The same, with 3 ms | 12.1 / 37 | 8.4 / 19 |
+| | A round of at most 1 ms | 12.2 / 39 | 9.6 / 19 |
+| 30,000, with four busy loops on a node | As shipped | 13.3 / 32 | 9.1 / 23 |
+| | The short slices, before and after that | 14.0 / 35, 13.0 / 32 | 9.7 / 26, 9.5 / 24 |
+| 70,000 | As shipped | 22.9 / 87 | 11.0 / 27 |
+| | The short slices | 22.4 / 65 | 10.9 / 23 |
+| | A round of at most 4 ms | 20.4 / 71 | 10.7 / 24 |
+| | Of at most 2 ms | 20.0 / 56 | 10.7 / 22 |
+
+- **No setting mattered at 20,000/s.** We had expected short slices to let a node pass the busy loops. They gained nothing that the noise would not explain, here or on one machine, so they are not in the product.
+- **At 70,000/s a stall of 50 ms took a node's round from 2 ms to 6 or 10,** though its machine stayed a quarter idle. So the measure of idle cores now has a half-life of 1 s, in place of 0.3.
+  Halving the 720 requests of a full round would not act at this rate, and at the peak on one machine longer rounds are about 5% cheaper, so that stays.
+- **Quiet clients are not the tail.** We had blamed their first calls, which go through the slow node. In the first 6 s of the busy loops, that node had 36% of the slowest 1% of the calls, and half of those it had led itself. In the next 6 s it had 6%.
+  So no notice to idle clients was built. It would need a table of their addresses, and most real ones are behind a NAT that has forgotten them.
+- **The tail is whichever node leads two shards.** In most steps it had 45 to 80% of the slowest calls, and its disk or host was often the worst that had not yet given way.
+
+### Is giving way worth that?
+
+Three runs in a row used the shipped judge, a warier one that expects a peer's delay to grow by 1.5 times its work, and none. The hosts had become far worse: each run had one to three nodes that lost 10 to 37% of their time.
+
+| Judge | p99 at 20,000/s, and the chain's | At 70,000/s, from its tenth second | At 30,000/s, with the loops | Who had the slowest calls |
+|---|--:|--:|--:|---|
+| As shipped | 79, 37 | 106, 42 | 138, 45 | Three slow nodes that shared a shard, and a successor |
+| Warier | 59, 41 | 105, 44 | 144, 34 | A successor with two shards, and then with the loops |
+| None | 59, 30 | 98, 45 | 69, 34 | The one slow node had 80 to 99%, until the loops began. |
+
+That decides nothing about the margins, since the runs met different hosts. Without a judge, one slow node is the whole tail. With one, a shard whose three nodes are all slow has nowhere to go.
+It did show a hole. **A node with more work than its peers had to be twice as slow, and 15 ms more, on top of a forecast that already counted that work.** One took 57 ms beside a peer's 15, and kept two shards for 14 s.
+With a hot shard, another had a p99 of 95 ms for 17 s. Such a node now expects its peers' delay to grow at least as their work would, and then uses the usual margin (`waryForecast`). Its work includes the calls that it forwards.
+A first form charged the peer with the whole difference in work. In the model of three nodes, slow ones then kept up to 39% of their calls.
+
+### Several shards for each node
+
+The hope was that a slow node's work would spread over two peers, and that one frame for each peer would make that cheap. We first measured whether it would win if it were free. It ran just after the run above, on the same machines.
+
+| Commits/s | 8 shards | The chain | 16 shards | The chain |
+|--:|--:|--:|--:|--:|
+| 20,000 | 11.8 / 34 | 8.6 / 17 | 14.1 / 41 | 9.7 / 19 |
+| 30,000, with the loops | 13.3 / 32 | 9.1 / 23 | 15.9 / 42 | 10.2 / 22 |
+| 70,000 | 22.9 / 87 | 11.0 / 27 | 24.7 / 113 | 11.8 / 27 |
+
+It had the worse tail, as in the two earlier trials, and the nodes were only 2 to 4 points busier. Two shards of a slow node often went to the same peer, since that was the quickest. So we did not build the shared frames, and one shard stays the default.
+
+## Small nodes
+
+Three nodes that shared two cores had a p50 of 19 ms at 500 commits/s, and 4 to 5 ms with no round. A share of two thirds of a core can never have a whole one to spare.
+Half of a share of under two cores now counts as that core. A crowded node, with one thread, keeps the old rule, since its batches cost its neighbours as much.
