@@ -70,7 +70,7 @@ One run changed its settings every 5 or 6 s. Hosts took up to 9% of a node's tim
   Halving the 720 requests of a full round would not act at this rate, and at the peak on one machine longer rounds are about 5% cheaper, so that stays.
 - **Quiet clients are not the tail.** We had blamed their first calls, which go through the slow node. In the first 6 s of the busy loops, that node had 36% of the slowest 1% of the calls, and half of those it had led itself. In the next 6 s it had 6%.
   So no notice to idle clients was built. It would need a table of their addresses, and most real ones are behind a NAT that has forgotten them.
-- **The tail is whichever node leads two shards.** In most steps it had 45 to 80% of the slowest calls, and its disk or host was often the worst that had not yet given way.
+- **The tail is whichever node leads two shards.** In most steps one had about half of the slowest calls, and its disk or host was often the worst that had not yet given way.
 
 ### Is giving way worth that?
 
