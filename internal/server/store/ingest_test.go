@@ -1,16 +1,23 @@
 package store_test
 
 import (
+	"encoding/binary"
 	"errors"
+	"log/slog"
 	"math"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // failing restarts the store on a disk that fails what inject says.
@@ -42,5 +49,59 @@ func TestACheckpointWhoseFlushFailsChangesNothing(t *testing.T) {
 		r.checkpoint()
 		r.restart()
 		r.holds(7)
+	}
+}
+
+// countingFS counts the incoming files that are open.
+type countingFS struct {
+	vfs.FS
+	open *int
+}
+
+func (fs countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, pebblefs.Incoming) {
+		return file, err
+	}
+	*fs.open++
+	return &fullFile{File: file, open: fs.open}, nil
+}
+
+// fullFile takes one write, and can't sync that.
+type fullFile struct {
+	vfs.File
+	open    *int
+	written bool
+}
+
+func (f *fullFile) Write(b []byte) (int, error) {
+	if f.written {
+		return 0, syscall.ENOSPC
+	}
+	f.written = true
+	return len(b), nil
+}
+
+func (*fullFile) Sync() error     { return syscall.ENOSPC }
+func (*fullFile) SyncData() error { return syscall.ENOSPC }
+
+func (f *fullFile) Close() error {
+	*f.open--
+	return f.File.Close()
+}
+
+func TestAFileThatDoesNotFitIsClosedSoThatItsSpaceComesBack(t *testing.T) {
+	open := 0
+	p := must.Get(store.Plant(store.Config{
+		FS: vfs.NewMem(), Dir: "store", Logger: slog.Default(), Elapsed: func() time.Duration { return 0 },
+		Tune: func(o *pebble.Options) { o.FS = countingFS{o.FS, &open} },
+	}, 1<<20, nil))
+	defer p.Close()
+	frame := new(pb.Transfer)
+	for entry := range uint64(64) {
+		frame.Rows = append(frame.Rows, &pb.Transfer_Row{Key: binary.BigEndian.AppendUint64([]byte{'c'}, (entry+1)*store.MaxRecords), Value: make([]byte, 16<<10)})
+	}
+	if err := p.Add(frame, store.Point{Index: 64}); !errors.Is(err, syscall.ENOSPC) || open != 0 {
+		t.Fatalf("a full disk gives %v, and leaves %d files open", err, open)
 	}
 }
