@@ -19,7 +19,7 @@ Three things were not obvious:
 
 - A plan has the unsalted SHA-256 of each object's contents. With the template, that gives away a short password. All digests get one value, and not zero, which a plan reads as another kind of change.
 - A marker's digest would let anyone forge a report, so the node checks it, and says only whether it is genuine.
-- **The first version was stuck after an accepted loss.** The exporter's state directory had proofs of lost reports, and an operator has no command to acknowledge those. It has acted on none, so it now forgets them, and is told of no loss. The survey's own rules for losses still make those appliances `unknown`.
+- **The first version would have been stuck after an accepted loss.** The exporter's state directory may have proofs of lost versions, and an operator has no command to acknowledge those. It has acted on none, so it now forgets them, and is told of no loss. The survey's own rules for losses still make those appliances `unknown`.
 
 An abort closes an ID on every target, so an operator may close any ID that it knows. To allow only rollouts' IDs, the node would have to read a plan's root for each of a million closures. A closure is never a wrong verdict, so that was left.
 

@@ -203,6 +203,9 @@ func TestAnOperatorSeesTheFleetAfterALoss(t *testing.T) {
 	}
 	f.RunFor(overdue)
 	must.Equal(t, strings.Count(f.olga.survey(&f.memory), "current"), appliances)
+	for i := range truths { // It gets such proofs from rollouts show, and from a survey of an appliance that is not current.
+		get(f.olga, func(ctx context.Context) (ledgerlock.Head, error) { return f.olga.Head(ctx, configOf(i)) })
+	}
 	f.Lose()
 	f.RunFor(overdue)
 	seen := f.olga.survey(&f.memory)
