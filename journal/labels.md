@@ -37,3 +37,21 @@ We built only the chosen options. The others were weighed on paper.
 - The random test of rings judged the reports 3 s after the last run. With another seed, a failure stopped that run while an appliance was in its trial of 7 s, and the test took the right report for a wrong one. It now waits out the trial.
 - An agent's resident memory seemed to have doubled, to 39 MB. All of that was pages of a binary that had just been linked. Copies of both builds gave 18 to 22 MB, by how the page cache held the file.
 - Release 0.5 can't read a plan whose waves have selectors. It runs none of it, and shows, aborts and reverts it as a plan that was lost.
+
+## Figures
+
+These are from `go run ./rollouts -labels -objects 1000000`, in benchmarks/, with three nodes and the command on one machine of 32 quiet cores. It is one run, with contents of 1 KiB, and three labels for each name.
+
+| Command | Time | Its peak memory |
+|---|--:|--:|
+| `label` of one name, three times | 0.1 s or less | 53 MB |
+| `token create --replace` | 0.1 s | 52 MB |
+| `label --list` of all, from a CSV | 27.6 s | 575 MB |
+| `clients --select`, and `clients --by` | 3.7 and 3.8 s | 131 MB |
+| `rollout --select` of 1,000 | 2.9 s | 95 MB |
+| `rollout` of all, with no selector | 34.3 s | 295 MB |
+| The same with a selector that matches all | 35.5 s | 308 MB |
+
+That run was ended at 370 s, about 220 s after the last of these, before the reports had been set up and a rollout in rings had finished. So rings have no figure at a million.
+With 150,000 objects and as many agents, on eight cores of a busy machine, `'ring=0;ring=1;100%'` took 52 s in 319 MB, and `1%,10%,100%` took 55 s in 336 MB. So rings cost nothing that shows.
+But both take about 750 µs of the command's processor time for each object, where [an earlier run](large-waves.md) took 150 to 180. Labels are not the cause: with 40,000 objects, the build from before them took 35 and 37 s of it, and this one 32.
