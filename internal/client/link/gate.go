@@ -168,8 +168,9 @@ func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) 
 }
 
 // dooms reports whether a write with so much time would probably end in doubt.
+// An open gate dooms none, not even one whose deadline has passed. The ticket for a probe may be gone by then.
 func (g *gate) dooms(patience time.Duration) bool {
-	return patience < time.Duration(WriteUnderWay)*g.queue
+	return g.queue != 0 && patience < time.Duration(WriteUnderWay)*g.queue
 }
 
 // probe asks for the node's queue, which may have shrunk, no more often than the gate would have let a write through.
