@@ -12,6 +12,17 @@ On slower machines we saw clients' dials stretch a rotation far beyond 30 s. But
 **To try.** Reading a socket takes under 4% of such a node's time. So a loop could read every connection promptly, within its byte budget, and queue the calls by urgency and age.
 The library could also use the late answer to an earlier copy of a request, which it now discards.
 
-Calls that come by datagram are now queued in that way (`frontend/waiting.go`). Connections are not, and the run that found this has not been repeated. The simulator's overload delays every datagram alike, so the test can't show that gain.
+**Datagrams make it worse,** though their calls are queued in that way (`frontend/waiting.go`). We ran `rotation-storm --clients 30000 --rate 12000` with the servers and the load on the same three cores of a busy machine. The load takes about two of them.
+
+| | Versions committed | The run |
+|---|--:|---|
+| `--tls-only` | 62,740 | Kept every promise, with a p99 of over 20 s |
+| Datagrams, at `8a8439b3` | 599 | Failed: an admin got no reply in time |
+| Datagrams, at `f8d2fef4` | 10,970 | The same |
+
+These are single runs, and a failed one ends early. The original command failed in the same way, with 325 versions. No answer was wrong.
+We have not traced it. The clients sent about 10,000 datagrams a second, and a loop answers probes and copies before it begins any call, so we think that those take what little time a node has.
+The load's own processes are seconds behind too, so they may probe while their replies lie unread. The next step is to starve only the nodes, and count their time for probes.
+The simulator's overload delays every datagram alike, so the test shows only the case of connections.
 
 **Test.** `scenario.TestACallerInDoubtDoesNotWaitBehindAllNewWork` is expected to fail. It imposes a rotation of 31 s, so it shows that a `Resolve` waits for that, and not how a rotation gets so long.
