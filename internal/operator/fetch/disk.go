@@ -64,7 +64,7 @@ func (n *Node) fill(ctx context.Context, order *pb.FetchOrder, from backup.Store
 
 func (n *Node) storeOf(shard uint32) store.Config {
 	c := n.Stores
-	c.Dir, c.Shard = c.FS.PathJoin(c.Dir, hosting.FirstStoreName(shard)), shard
+	c.Dir, c.Shard = c.FS.PathJoin(c.Dir, hosting.FetchedPrefix+hosting.FirstStoreName(shard)), shard
 	c.Logger, c.Elapsed = n.Logger.With("shard", shard), n.Runtime.Elapsed
 	return c
 }
@@ -90,7 +90,7 @@ func (n *Node) empty() error {
 	}
 	stores, unlisted := n.Stores.FS.List(n.Stores.Dir)
 	for _, name := range stores {
-		if strings.HasPrefix(name, "shard-") { // Anything else is an operator's.
+		if strings.HasPrefix(name, hosting.FetchedPrefix) || strings.HasPrefix(name, "shard-") { // Anything else is an operator's.
 			err = errors.Join(err, n.Stores.FS.RemoveAll(n.Stores.FS.PathJoin(n.Stores.Dir, name)))
 		}
 	}
@@ -105,12 +105,27 @@ func (n *Node) syncStoreDir() error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// nameStores durably gives the stores the names by which replicas open them.
+func (n *Node) nameStores() error {
+	disk, dir := n.Stores.FS, n.Stores.Dir
+	names, err := disk.List(dir)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if own, fetched := strings.CutPrefix(name, hosting.FetchedPrefix); fetched {
+			err = errors.Join(err, disk.Rename(disk.PathJoin(dir, name), disk.PathJoin(dir, own)))
+		}
+	}
+	return errors.Join(err, n.syncStoreDir())
+}
+
 // takeMap ends the fetching. A node that lacks the order's stores starts as a wiped one does, and copies its peers.
 func (n *Node) takeMap(order *pb.FetchOrder, start *pb.FetchStart) error {
 	result, err := n.resultOf(order)
 	if err == nil && result == nil {
 		n.Logger.Warn("this node lacks the stores that it was to fetch, and will copy them from its peers")
 		err = n.empty()
+	}
+	if err == nil {
+		err = n.nameStores()
 	}
 	if err == nil {
 		err = accesslog.Seed(n.LogDir, start.AccessLog)

@@ -11,6 +11,7 @@
 // Invariants:
 //   - A node's file of results exists only while its stores are those of the order that the file names, verified and durable.
 //   - When a node saves its map, it has either the stores of that map's order, or none.
+//   - No replica opens a store until the map has come for it, so a disk that goes back to before then holds nothing that counts.
 //   - Every call may be repeated, on a new connection, after either end has been killed.
 //
 // All of it runs on a host.Runtime, and so in the simulator.

@@ -57,6 +57,9 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 		_, replaced := store.ReplacedStem(name)
 		path := h.StoreFS.PathJoin(h.StoreDir, name)
 		switch {
+		case strings.HasPrefix(name, FetchedPrefix):
+			h.Logger.Warn("deleting a store that was fetched before this node had its map", "dir", path)
+			failure = errors.Join(failure, h.deleteStore(name))
 		case !isStore, !replaced && slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }):
 		case !replaced && m.Version < h.anchoredAtStart.Load():
 			h.undecided, unused = true, append(unused, stem)

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/fetch"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/hosting"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -320,6 +321,32 @@ func TestANodeStartsWithNoStoresButThoseOfItsMap(t *testing.T) {
 	f.b.kill()
 	k := c.newClient()
 	must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(0)) }).Version, 1)
+}
+
+// As above, but two disks go back once their nodes have the map, which is not on those disks. Their stores reach further than the map says.
+func TestANodeWithItsMapDeletesStoresThatWereFetchedBeforeThat(t *testing.T) {
+	c := newChronicle(t)
+	v := c.newVault()
+	v.follow(smallPages)
+	early := v.read().Name
+	c.put(c.Rand.Perm(len(c.verdicts))...)
+	c.RunFor(patience)
+	f := c.newFetchers(v, 3)
+	late, first := f.plan(early, 0), f.plan(v.read().Name, 0)
+	must.Do(f.fetch(first, 0))
+	goBack := saveAll(f.servers[:2])
+	must.Do(f.fetch(late, 0))
+	f.begin(late, 0)
+	goBack()
+	c.RunFor(3 * patience)
+	f.c.kill()
+	k := c.newClient()
+	for i := range c.verdicts {
+		must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(i)) }).Version, 1)
+	}
+	for _, name := range must.Get(f.servers[0].store.List("store")) {
+		must.Equal(t, strings.HasPrefix(name, hosting.FetchedPrefix), false)
+	}
 }
 
 func TestAReplicaWhoseFetchedStoreIsGoneCopiesItsPeers(t *testing.T) {
