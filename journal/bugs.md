@@ -458,6 +458,10 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [second-restore-forgets-carried-retention](bugs/second-restore-forgets-carried-retention.md): A second restore readmitted a client that the first had kept out.
 - [total-row-counts-as-appliance](bugs/total-row-counts-as-appliance.md): A spreadsheet's row of totals counted as an appliance.
 
+## `operator/fetch`
+
+- [fetched-store-of-another-plan](bugs/fetched-store-of-another-plan.md): A node served the store that it had fetched for another plan.
+
 ## `operator/lineage`
 
 - [restore-takes-served-cluster-for-unstarted](bugs/restore-takes-served-cluster-for-unstarted.md): A restore took a cluster that had served for one that had never started.
