@@ -58,9 +58,11 @@ type conn struct {
 	}
 	// doubt is why another node is being sought. The connection stays in use until one is found,
 	// so a node that was only busy loses no client.
-	doubt   error
-	trouble error  // This is the latest sign of trouble, for the error of a call that runs out of time.
-	holdUp  string // This says why the node holds requests, according to its last pong.
+	doubt error
+	// awaitsSlot says that its node can't serve, and that the client's watches will replace it at their time to connect.
+	awaitsSlot bool
+	trouble    error  // This is the latest sign of trouble, for the error of a call that runs out of time.
+	holdUp     string // This says why the node holds requests, according to its last pong.
 }
 
 // heardStream notes when bytes last arrived, so that a long frame on a slow link is not silence.
@@ -303,7 +305,7 @@ func (p *Pool) hearOnConnection(c *conn, reply *pb.Reply, recovered bool, now ti
 		if errors.Is(c.doubt, errSilent) {
 			p.timing.alarmed() // The node has answered, so the alarm was false.
 		}
-		c.doubt, c.trouble = nil, nil
+		c.doubt, c.trouble, c.awaitsSlot = nil, nil, false
 		p.stopSearch()
 	}
 	if reply.Tag != 0 && reply.Tag == c.ping.tag {
@@ -408,6 +410,7 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 func (p *Pool) unserved(c *conn, reply *pb.Reply, now time.Duration) {
 	c.trouble = fmt.Errorf("the node cannot serve: %q", reply.Detail)
 	if c.doubt == nil && now >= c.stayUntil && p.search.movesOn(now) {
+		c.awaitsSlot = c == p.main && p.usesDatagrams() && p.grams.keepers > 0
 		p.distrust(c, c.trouble)
 	}
 }

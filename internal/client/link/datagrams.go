@@ -172,7 +172,11 @@ func (p *Pool) watchPath(now time.Duration) time.Duration {
 func (p *Pool) seekConnection(w *Call, now time.Duration) time.Duration {
 	c := p.main
 	if c != nil && c.doubt == nil && p.grams.path.losesTo(c.heardAt()) {
-		p.fallBack(now)
+		if p.grams.path.congestion(now) > 0 { // TCP gets through a full network by its retries, which says nothing against datagrams.
+			p.sendOverTLS(w)
+		} else {
+			p.fallBack(now)
+		}
 		return 0
 	}
 	if p.waitForMain(w); c == nil {

@@ -52,10 +52,10 @@ func (c *conn) failWatches(err error) {
 	}
 }
 
-// wakeWatches has those on a silent main connection go on by datagram, and ask a node when to connect (SlotToConnect).
-// It reports whether nothing else needs a connection, so that a fleet whose connections have died does not dial all at once.
+// wakeWatches has those on a main connection that is silent, or can't serve, go on by datagram, and ask a node when to connect (SlotToConnect).
+// It reports whether nothing else needs a connection, so that a fleet whose connections have failed does not dial all at once.
 func (p *Pool) wakeWatches() (onlyThose bool) {
-	if !p.usesDatagrams() || !p.mainIsSilent() {
+	if !p.usesDatagrams() || !p.mainIsSilent() && !p.main.awaitsSlot {
 		return false
 	}
 	held := 0
@@ -65,7 +65,7 @@ func (p *Pool) wakeWatches() (onlyThose bool) {
 			held++
 		}
 	}
-	return held > 0 && held == len(p.main.pending) && len(p.waiting) == 0
+	return (held > 0 || p.main.awaitsSlot) && held == len(p.main.pending) && len(p.waiting) == 0
 }
 
 func (p *Pool) hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {

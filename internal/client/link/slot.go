@@ -67,7 +67,11 @@ func (p *Pool) SlotToConnect(ctx context.Context, limit time.Duration) (time.Dur
 		g.slot = newSlot(p.rt.Elapsed(), time.Duration(after)*time.Millisecond)
 	}
 	now := p.rt.Elapsed()
-	return g.slot.wait(now, g.path.congestion(now)), nil
+	wait := g.slot.wait(now, g.path.congestion(now))
+	if c := p.main; wait == 0 && c != nil && c.awaitsSlot && len(c.pending) == 0 {
+		p.drop(c, c.doubt) // Its node would answer a ping, although it may still not reach the shard.
+	}
+	return wait, nil
 }
 
 // Backlog is how much longer a call by datagram may well take, by what its node and the network have lately shown.

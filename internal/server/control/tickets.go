@@ -1,6 +1,9 @@
 package control
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,13 +22,20 @@ const (
 	maxTicketKeys = 16
 )
 
+// TicketKeysVersion changes with the ticket keys, and with each rotation or removal that may be a reason to drop them. A new key is taken
+// only at the version at which it was made. The map's own would not do, since it changes many times a second while a fleet is enrolled.
+func TicketKeysVersion(m *pb.ClusterMap, keyring *pb.Keyring) uint64 {
+	sum := sha256.Sum256(fmt.Append(nil, m.GetTicketKeys(), len(m.GetFormerNodes()), keyring.GetActive(), keyring.GetRevision()))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // changeTicketKeys completes a call, which found a map and a keyring as they were before. It reports whether the keys alone have made a new map.
 func changeTicketKeys(state *pb.ControlState, call *pb.TicketKeyChange, before *pb.ClusterMap, keyring *pb.Keyring, timeMillis int64) (alone bool) {
 	if before.LevelInUse() < pb.Level4 || state.Keyring == nil {
 		return false
 	}
 	add := call.GetAdd()
-	if add.GetId() == 0 || call.Version != before.Version || seal.RootOf(add.Wrapped) != Root(state.Keyring) {
+	if add.GetId() == 0 || call.Version != TicketKeysVersion(before, keyring) || seal.RootOf(add.Wrapped) != Root(state.Keyring) {
 		add = nil
 	}
 	distrusted := len(state.TicketKeys) > 0 && mayHaveLeaked(state, before, keyring)

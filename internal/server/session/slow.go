@@ -86,9 +86,10 @@ func (p *spells) relapses(now time.Duration, slow, sendsAway bool, within time.D
 
 // sendAway tells one client after another to find another node, for as long as goOn allows, and returns how many it told.
 // The notices go out as fast as the other nodes could take the handshakes, if they are like this one.
+// It counts on only a few of them, since many nodes may be slow at once, and the network has a limit too.
 func (s *Set) sendAway(goOn func(told int) bool) (told int) {
-	const burstEvery = 20 * time.Millisecond
-	began, perSecond := s.Runtime.Elapsed(), max(len(s.Map().Nodes)-1, 2)*s.listener.SpareHandshakes()
+	const burstEvery, mostTakers = 20 * time.Millisecond, 4
+	began, perSecond := s.Runtime.Elapsed(), min(max(len(s.Map().Nodes)-1, 2), mostTakers)*s.listener.SpareHandshakes()
 	for _, owner := range s.Conns.Owners() {
 		if !goOn(told) {
 			break

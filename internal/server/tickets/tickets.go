@@ -58,7 +58,7 @@ type Service struct {
 // ring is what the control group has had at one moment. It is never changed.
 type ring struct {
 	keys []key // The oldest is first.
-	// These are the ID of the root key in use, and the version of the map.
+	// These are the ID of the root key in use, and control.TicketKeysVersion.
 	root    string
 	version uint64
 }
@@ -221,7 +221,7 @@ func (s *Service) Run(ready func()) {
 
 // refresh fetches the keys. If one is wanted and the newest is old, it adds another.
 func (s *Service) refresh(wantsKey bool) error {
-	const tries = 8 // Each fails only if the map has changed meanwhile, as it often does while a fleet joins.
+	const tries = 8 // Each fails only if the keys or the keyring have changed meanwhile.
 	err := s.ask(nil)
 	for range tries {
 		if _, fresh := s.sealingKey(s.Clock.Now()); err != nil || fresh || !wantsKey {
@@ -255,7 +255,7 @@ func (s *Service) ask(change *pb.TicketKeyChange) error {
 		return errors.New("the control group does not answer: " + reply.Detail)
 	}
 	s.Learn(state.Map)
-	r := &ring{root: control.Root(state.Keyring), version: state.Map.Version}
+	r := &ring{root: control.Root(state.Keyring), version: control.TicketKeysVersion(state.Map, state.Keyring)}
 	var failures error
 	for _, k := range state.TicketKeys {
 		secret, err := s.RootKeys.Current().UnwrapTicketKey(k.Wrapped)

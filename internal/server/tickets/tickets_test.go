@@ -164,6 +164,18 @@ func TestALateCopyOfAChangeBringsNoDroppedKeyBack(t *testing.T) {
 	})
 }
 
+func TestAKeyIsMadeWhileTheMapKeepsChanging(t *testing.T) {
+	run(t, pb.Level4, func(r *rig) {
+		ask := r.AskControl
+		r.AskControl = func(change *pb.ControlCall, done func(*pb.Reply)) {
+			r.state.Map = r.state.Map.CloneVT()
+			r.state.Map.Version++
+			ask(change, done)
+		}
+		must.Equal(t, r.ask(appliance) != nil, true)
+	})
+}
+
 func TestATicketRunsOutBeforeItsKey(t *testing.T) {
 	run(t, pb.Level4, func(r *rig) {
 		ticket := r.ask(appliance)

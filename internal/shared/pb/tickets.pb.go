@@ -201,7 +201,7 @@ func (x *TicketKey) GetMadeMs() int64 {
 // TicketKeyChange is a node's call to the control group. It needs feature level 4.
 type TicketKeyChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // takes effect only if this is the map's
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // takes effect only if this is control.TicketKeysVersion
 	Add           *TicketKey             `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

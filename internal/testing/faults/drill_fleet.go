@@ -63,7 +63,7 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 
 // fleetAtOnce is how many appliances of a whole fleet are being set up or audited at a time. More would be an overload of their own.
 // Fewer find their leaders at a time, since a client stays where it is while the network is full.
-const fleetAtOnce, movingAtOnce = 24576, 4096
+const fleetAtOnce, movingAtOnce = 12288, 4096
 
 // findLeader reads the head until the client would have moved to its leader, where those of an older fleet are.
 func (a *appliance) findLeader(ctx context.Context) (err error) {

@@ -3,6 +3,8 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -117,6 +119,36 @@ func TestAHandshakeFollowsIfOnlyTCPPasses(t *testing.T) {
 		read := k.readHead()
 		must.Equal(t, c.RunUntil(limit, func() bool { return read.done }), true)
 		must.Equal(t, u.handshakes, 1)
+	}
+}
+
+func TestWatchersWhoseNodeCannotServeComeToAnotherInTurn(t *testing.T) {
+	const fleet = 40
+	c := newCluster(t)
+	var watches []*watching
+	for range fleet {
+		watches = append(watches, c.newClientAt(c.b).watch(ledgerlock.Head{}))
+	}
+	c.RunFor(3 * time.Second)
+	dials := 0
+	c.OnConnect = func(p *machine.Pipe) {
+		if slices.ContainsFunc(watches, func(w *watching) bool { return w.process == p.From }) {
+			dials++
+		}
+	}
+	each(c.nodes, func(s *server) { s.SpareHandshakes = 1 })
+	c.b.part(c.a, c.c)
+	c.RunFor(10 * time.Second)
+	if dials == 0 || dials > fleet/4 {
+		t.Fatalf("%d of %d have dialed", dials, fleet)
+	}
+	c.fill(1, 2)
+	c.RunFor(2 * fleet * time.Second)
+	must.Equal(t, dials >= fleet, true)
+	c.fill(3, 3)
+	c.RunFor(4 * moment)
+	for _, w := range watches {
+		must.Equal(t, strings.HasSuffix(w.story(), "v1 v2 v3"), true)
 	}
 }
 
