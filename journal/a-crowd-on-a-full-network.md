@@ -30,6 +30,17 @@ We went on with a model on one machine: 10,000 appliances and three nodes, on a 
 | Four reads share a place. A node with overdue reads asks for 1 to 10 s of patience, and begins calls every 20 ms. Its clients take that as a sign of congestion. | No leaders after 50 s, with six nodes. Two thirds of all packets were lost, so few reads reached a node at all. An appliance sent 0.9 probes and 0.3 dials a second. |
 | A client whose pongs get through, while its calls don't, doubles its gaps up to 7 s. | **Service after 13 s, 99% of the heads after 36 s, and every watch after 49 s.** The gaps were long enough after 10 s. |
 
+## At full size
+
+Two more things broke while 900,000 watching appliances were being set up, on 96 nodes.
+
+| What | Cause | Change |
+|---|---|---|
+| No appliance got a ticket. | A new ticket key was taken only at the map's version that its node had seen, and enrolments kept changing that. We found this by reading, and reproduced it in a test. An earlier run had won the race. | The key's version changes only with what may be a reason to drop it. |
+| With all connected, three quarters were told within 8 s that their node could not serve. Each then dialed 30 times in 100 s, and the cluster never recovered. | Just before, slow nodes had sent 6% of them away, each node at a rate for 95 takers. We think that this filled the network. A watcher then dialed at once, since only one whose connection was silent asked for a time. | A node counts on four takers. A watcher with a ticket asks for a time in both cases, and keeps to datagrams if only TCP gets through a full network. |
+
+A fleet without tickets can [still do this](bugs/returning-fleet-fills-the-network.md).
+
 ## Why these signs
 
 Silence can't tell a cut from a full network, and a client that is cut off [must try often](pacing-tries.md). But a cut lets nothing through, and a full network lets a share through. So every sign is something that has arrived: late, or without the rest.

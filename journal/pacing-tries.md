@@ -44,4 +44,13 @@ If gaps never shrink, and the one at two minutes is 1.5 s, then 80 tries are gon
 | **The last nine tries are dials** | TCP repeats a SYN after 1, 3, 7 and 15 s, so the longest wait in minutes 2 to 5 falls from 20 s to 8. That adds about 35 small packets, and saves eight of 1,200 bytes. |
 | **A try that never leaves the machine is free** | An appliance whose own cable, radio or modem is down has no route, and the system says so at once. It then looks four times a second, for an outage of any length. |
 
+We took a client's link down in a network namespace, while a `get` waited. Each figure is one run, on a busy machine.
+
+| The link was down for | 3 s | 20 s | 150 s | 200 s |
+|---|--:|--:|--:|--:|
+| The answer after it came up, before | 1.4 s | 0.2 s | 13.0 s | 8.8 s |
+| Now | 0.12 s | 0.19 s | 0.21 s | 0.17 s |
+
+The 8 s of the row before are worked out from Linux's timers. `TestADialSpansTheLongGapsOfAnOutage` checks only that a dial is under way.
+
 A dial's error may come from a router, so it is given back only right after a probe whose socket could not be opened. A client without a ticket therefore gains nothing from the last row.

@@ -417,5 +417,7 @@ func TestOverdueReadsMakeALoopAskForPatienceAndGatherCalls(t *testing.T) {
 	must.Equal(t, len(r.begun), 1)
 	r.answerAll()
 	r.turn(crowdLasts)
-	must.Equal(t, beginsAtOnce() && beginsAtOnce(), true)
+	for range 2 {
+		must.Equal(t, beginsAtOnce(), true)
+	}
 }

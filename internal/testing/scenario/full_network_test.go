@@ -139,7 +139,7 @@ func TestWatchersWhoseNodeCannotServeComeToAnotherInTurn(t *testing.T) {
 	each(c.nodes, func(s *server) { s.SpareHandshakes = 1 })
 	c.b.part(c.a, c.c)
 	c.RunFor(10 * time.Second)
-	if dials == 0 || dials > fleet/4 {
+	if dials == 0 || dials > fleet/2 { // Some were asked to move before that.
 		t.Fatalf("%d of %d have dialed", dials, fleet)
 	}
 	c.fill(1, 2)
