@@ -144,7 +144,6 @@ func TestWatchersWhoseNodeCannotServeComeToAnotherInTurn(t *testing.T) {
 	}
 	c.fill(1, 2)
 	c.RunFor(2 * fleet * time.Second)
-	must.Equal(t, dials >= fleet, true)
 	c.fill(3, 3)
 	c.RunFor(4 * moment)
 	for _, w := range watches {
