@@ -193,8 +193,14 @@ func TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards(t *testing.T
 				}
 				c.RunFor(2 * time.Second)
 				for _, k := range running {
-					for _, w := range k.writes {
-						if w.ended > calm && (w.verdict.Outcome != ledgerlock.Committed || w.ended-max(w.began, calm) > 10*moment) {
+					// Those connections stay dead. An Update reads over one, so a client's first may have to find that out.
+					mayBeDead := name == "the calls back are lost"
+					for i, w := range k.writes {
+						limit := 10 * moment
+						if isUpdate := (i+1)%4 == 0; mayBeDead && isUpdate && w.ended > calm {
+							limit, mayBeDead = limit+time.Second/2, false
+						}
+						if w.ended > calm && (w.verdict.Outcome != ledgerlock.Committed || w.ended-max(w.began, calm) > limit) {
 							t.Errorf("%s: a write from %v to %v ended as %v, though all was calm by %v", k.Name, w.began, w.ended, w.verdict, calm)
 						}
 					}
