@@ -141,6 +141,7 @@ func TestATicketIsGoodAtEveryNodeAfterAllHaveLostPower(t *testing.T) {
 	c.fill(1, 1)
 	h := c.newTicketHolder(applianceID)
 	h.isServedBy(c.nodes...)
+	c.RunFor(patience)   // Each node has then saved the map that lists the key.
 	keeper := c.nodes[3] // It alone has the control group.
 	keeper.kill()
 	each(slices.Concat(c.nodes[:3], c.nodes[4:]), (*server).losePower)
