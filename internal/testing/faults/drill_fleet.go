@@ -23,7 +23,8 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	config.First = d.Appliances * (part - 1) / parts
 	config.Clients = d.Appliances*part/parts - config.First
 	config.AtOnce = min(fleetAtOnce/parts+1, mostAtOnce)
-	config.Replays, config.Watching = d.retains(), d.Watching
+	returns := count(d.Steps, actPowerOn) > 0
+	config.Replays, config.Watching = d.retains(), d.Watching && !returns // No watch would outlast the outage, and they slow the start.
 	if err := d.narrowProfile(&config, part); err != nil {
 		return err
 	}
@@ -32,7 +33,7 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 		return err
 	}
 	g := new(digest)
-	if count(d.Steps, actPowerOn) > 0 {
+	if returns {
 		if late := inParallel(ctx, time.Until(d.Start), movingAtOnce/parts+1, f.appliances, (*appliance).findLeader); late != nil {
 			slog.Warn("not every appliance has found its leader before the start", "error", late)
 		}
@@ -46,6 +47,7 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 			if a := acts[s.Act]; a.storm != nil {
 				a.storm(f, a.victims(d))
 			} else if s.Act == actPowerOn {
+				f.Watching = d.Watching
 				g.Comeback = f.powerOn(d.time(s))
 			} else if s.Act == actRetain {
 				f.Record(retainedFrom(d.Start.Add(s.At), s.History))
