@@ -68,6 +68,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [client-memory](client-memory.md): Bounding a client's memory.
 - [connection-memory](connection-memory.md): What a connection costs a node in memory.
 - [datagrams](datagrams.md): Tickets, their keys, replays, and a node under an overload of datagrams.
+- [socket-to-log](socket-to-log.md): Exact replay filters, joined datagrams and more loops, with what bounds the highest rate.
 - [tickets-on-tcp](tickets-on-tcp.md): The rival of datagrams, a ticket on a new TCP connection: what we built, and why it lost.
 - [datagrams-in-the-client](datagrams-in-the-client.md): When a client sends datagrams, how it settles a doubt, and what it no longer hears.
 - [a-crowd-on-a-full-network](a-crowd-on-a-full-network.md): How a returning fleet took a cluster down by its own retries, and what makes it back off.
