@@ -1,6 +1,6 @@
 # From the socket to the log, and back
 
-**Twice Valkey is still missed.** A commit takes about 60 µs of server CPU, a quarter less than Valkey's, and 12 cores saturate at about 190,000/s. The calls that took 200 ms are gone, and the load is a quarter cheaper.
+**Twice Valkey is still missed.** A commit takes about 60 µs of server CPU, a quarter less than Valkey's, and 12 cores saturate at about 190,000/s. The calls that took 200 ms are gone.
 No part of a commit is large, so we found nothing that gains a third.
 
 ## Method
@@ -45,7 +45,7 @@ On loopback the joined datagrams are never cut apart. Over a real network they a
 
 ## What did not help
 
-All on VM B, offered 190,000/s, with three nodes and three loops. That made 181,400/s at 61.3 µs, and a like run under `perf` made 191,500/s at 59.8.
+All on VM B, offered 190,000/s, with three nodes and three loops. That made 181,400/s at 61.3 µs, and a like run under `perf`, offered 210,000/s, made 191,500/s at 59.8.
 
 | Try | Made | µs | |
 |---|--:|--:|---|
