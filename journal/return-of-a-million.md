@@ -117,3 +117,11 @@ Every promise was kept.
 
 The question: on 12 hosts of 8 cores, anchors included, with one of three sites silent, do 99% of 900,000 appliances have a verified head and their verdicts within 20 s, and all their watches within 3 minutes?
 One machine holds a tenth of them, and has no limit on packets. A rehearsal has a quarter of the hosts and of the fleet, so that each host has its full load.
+
+The rehearsals collapsed, which led to [a change of the clients' timers](a-crowd-on-a-full-network.md). Three tries at full size then never reached the return:
+
+| Try | What happened |
+|---|---|
+| 1 | The set-up was too slow for its two minutes, at 700 appliances a second for each host. With 96 nodes and 73 machines a host's tunnel was full at 72,000 to 89,000 packets a second. On one host, 27,000 were the clients', 19,000 the anchors', and 37,000 went between nodes. |
+| 2 | No ticket key was made, and the connected watchers then took the cluster down. [Both are fixed.](a-crowd-on-a-full-network.md#at-full-size) |
+| 3 | The tunnels were still delivering the second try's packets, minutes later. |

@@ -13,7 +13,8 @@ We think that the waiting clients' pings and retries then keep the network full,
 **Attempt.** Retries that back off by up to eight round trips (`3bc03783`) brought the fleet back after 31 s in one run. We did not keep that.
 
 A fleet with tickets needs far fewer packets, and [came back with none dropped](../storms-by-datagram.md#a-network-that-is-short-of-packets) where TLS lost tens of thousands. Priority for the servers' packets made it worse.
-The bug remains for clients without UDP or tickets, which is what the test has, and for a larger fleet on the same link.
+A larger fleet with tickets did the same, and [now backs off](../a-crowd-on-a-full-network.md). In a harsh model its shards still lost their leaders for 13 s.
+The bug remains in full for clients without UDP or tickets, which is what the test has.
 
 **Test.** `scenario.TestAReturningFleetThatFillsTheNetworkCostsNoShardItsLeader` is expected to fail, and did with each of 16 seeds. It ends at the first loss of the leader.
 Its network has no congestion control, and charges nothing for a packet that is sent again. So it shows how the trouble starts, and not how long it would last.
