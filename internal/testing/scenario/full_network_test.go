@@ -125,6 +125,7 @@ func TestAHandshakeFollowsIfOnlyTCPPasses(t *testing.T) {
 func TestWatchersWhoseNodeCannotServeComeToAnotherInTurn(t *testing.T) {
 	const fleet = 40
 	c := newCluster(t)
+	each(c.nodes, func(s *server) { s.SpareHandshakes = 1000 }) // So few are then not worth spreading out.
 	var watches []*watching
 	for range fleet {
 		watches = append(watches, c.newClientAt(c.b).watch(ledgerlock.Head{}))
