@@ -98,7 +98,11 @@ func (s *sim) lookAtArchive(p *machine.Process) *archive.Base {
 	epoch, _ := control.LatestLoss(now.Map)
 	for _, old := range before.Parts {
 		for _, part := range now.Parts {
-			if was == epoch && old.Shard.First <= part.Shard.Last && part.Shard.First <= old.Shard.Last && (part.Log.LastIndex < old.Log.LastIndex || now.Map.Version < before.Map.Version) {
+			kept := old.Log.LastIndex
+			if loss := part.Shard.Loss; old.Shard.Id <= loss.GetLost() { // A follower may have read on from the stranded nodes, but no restore keeps that.
+				kept = min(kept, loss.Index)
+			}
+			if was == epoch && old.Shard.First <= part.Shard.Last && part.Shard.First <= old.Shard.Last && (part.Log.LastIndex < kept || now.Map.Version < before.Map.Version) {
 				s.failf("the archive has gone back, at %s, from {%v} to {%v}", base.Name, old, part)
 			}
 		}
