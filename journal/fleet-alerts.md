@@ -53,4 +53,20 @@ Making `--max-silent` an allowance, beyond which the silent count as failed, wou
 ## Figures
 
 With 120 real agents and Prometheus at the shipped settings, on a busy machine, `LedgerlockAppliancesFailed` fired 33 s after a bad rollout had begun, in one run. It named the model and the ring of the ten failures.
-The dashboard's queries have run against that Prometheus. Grafana itself has not drawn it.
+The dashboard's queries have run against that Prometheus. Its panels of the cluster had no data there, and Grafana itself has not drawn it.
+
+`go run ./rollouts -objects 1000000 -exporter 12s` ran once, with three nodes on 32 cores, 60,000 agents connected, and 2,000 commits a second. The host took 600 core-seconds from that run, at times that are not known, and its first rollout took 63 s and 550 MB.
+
+| Commits | p50 | p99 | The servers' cores |
+|---|--:|--:|--:|
+| Without the exporter | 5.1 ms | 9.4 ms | 3.8 |
+| During its first count, at 5,000 appliances a second | 7.8 ms | 28.5 ms | 5.7 |
+| While it is paused, in three turns | 4.4, 5.1, 5.6 ms | 6.8, 8.7, 10.0 ms | 3.4 to 3.7 |
+| While it counts again, in the turns between | 5.3, 4.5, 7.1 ms | 13.7, 9.8, 17.0 ms | 3.6 to 4.2 |
+
+The slowest of 696 scrapes took 0.1 s. A first count with no limit on its rate took 51 s, and a later one 11 s. A failure showed, with its site, after 23 s. The exporter peaked at 820 MiB.
+
+**The aim that the exporter leave p99 alone is missed,** by 1 to 7 ms in each turn. The guess was that half a core for the listing would not show. Which part costs that was not measured: three million listed names, the contacts, or a million labels, which are all fetched in each count.
+The next things to try are to fetch the labels only when the access log has grown, and to pace the listing.
+
+The run was cut off before `fleet status --select --by`. With 300,000 appliances on 8 busy cores, that took 33 s and 243 MB. It reads every report, whatever it selects.
