@@ -25,12 +25,13 @@ groups:
           summary: "{{ $value }} appliances run in two places at once."
           shared: *shared
       # A change that cuts appliances off leaves no report of a failure. A node's restart makes contacts unknown, and not off.
+      # An appliance that is cut off silently counts as off only once its heartbeat is overdue, so this adds little to that.
       - alert: LedgerlockAppliancesGoingOff
         expr: |
           ledgerlock_fleet_contacts{state="off"} > 0 and ignoring (state)
           max_over_time(ledgerlock_fleet_contacts{state="online"}[30m]) - ignoring (state) sum without (state) (ledgerlock_fleet_contacts{state!="off"})
             > ignoring (state) 0.05 * sum without (state) (ledgerlock_fleet_contacts)
-        for: 30s
+        for: 15s
         labels: {severity: critical}
         annotations:
           summary: Over 5% of the appliances have gone off within half an hour, and {{ $value }} are off now.
