@@ -84,7 +84,9 @@ Returning agents did not try TLS first, and the test of dead connections took un
 | Before | 1.07, 2.17, 5.27 s | 1.10, 0.95 | 8.3 |
 | With the three changes | 0.69, 1.39, 2.00 s | 0.08, 0.01 | 3.4 |
 
-These are single runs on a quiet VM. On a busy machine with 8,000 appliances, the first two changes alone took 99% from 2.6 s to 2.0, and the handshakes from 1.21 to 0.24.
+These are single runs on a quiet VM. The second is 4,290 a second for each core, so **the goal of 5,000 is still missed.** Its load took 10.6 core-seconds on 8 cores, or about as long as the return, so the load may be what bounds it.
+Since then the test of dead connections begins 4 s later, which had come to take 8% of the nodes' time. We did not measure that change.
+On a busy machine with 8,000 appliances, the first two changes alone took 99% from 2.6 s to 2.0, and the handshakes from 1.21 to 0.24.
 
 ## The median before the fault
 
