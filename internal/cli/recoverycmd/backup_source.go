@@ -94,7 +94,8 @@ func advisingOnDamage(cmd *cobra.Command) *cobra.Command {
 			lastSound = damage.LastSound
 		} else if node, ok := errors.AsType[*fetch.NodeError](err); ok {
 			if lastSound = node.LastSound; lastSound == "" {
-				return fmt.Errorf("%w\nMend that, and repeat the command. If the nodes can't reach the source, stop them, and restore into another directory without --fetch", err)
+				return fmt.Errorf("%w\nMend that, and repeat the command. Each node's user must be able to read a source's directory, at the same path. "+
+					"If the nodes can't reach the source, stop them, and restore into another directory without --fetch", err)
 			}
 		}
 		if lastSound != "" {

@@ -109,9 +109,9 @@ func (r *Restore) chooseIssuer() (err error) {
 	return err
 }
 
-// readManifestOnly leaves the censuses empty, until the nodes have taken them.
+// readManifestOnly makes do with what that says of the censuses, until the nodes have taken them.
 func (r *Restore) readManifestOnly(ctx context.Context) error {
-	r.Evidence.Censuses = make([]rescue.Census, len(r.Evidence.Source.Parts))
+	r.Evidence.Censuses = rescue.UnreadCensuses(r.Evidence.Source)
 	if a, ok := r.source.(*rescue.Archive); ok {
 		return a.ReadAccess(ctx)
 	}
@@ -149,7 +149,7 @@ func (r *Restore) fetch(ctx context.Context, c newCluster) (err error) {
 	command.Link = func(ctx context.Context, name string) (string, error) { return place.Link(ctx, command.Source, name) }
 	r.orders = rescue.Orders(ctx, r.source, r.Evidence.Source, m, contentsLast(m.Settings).Milliseconds())
 	if r.Fetched, err = command.Fetch(ctx, m, r.orders); err != nil {
-		return fmt.Errorf("the old cluster is as it was, since not every part is verified: %w", err)
+		return fmt.Errorf("this run has left the old cluster as it was, since not every part is verified: %w", err)
 	}
 	for i, shard := range r.Fetched.Shards {
 		r.Evidence.Censuses[i] = rescue.CensusOf(shard)

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
@@ -55,7 +57,10 @@ func LinkCAs(where string) ([]byte, error) {
 }
 
 // LinkReader reads objects by their links.
-type LinkReader struct{ transport http.RoundTripper }
+type LinkReader struct {
+	transport http.RoundTripper
+	reached   atomic.Bool // The bucket has sent some object.
+}
 
 // NewLinkReader takes the result of LinkCAs.
 func NewLinkReader(cas []byte) (*LinkReader, error) {
@@ -63,7 +68,7 @@ func NewLinkReader(cas []byte) (*LinkReader, error) {
 	if err == nil && len(cas) > 0 && !trustOnly(transport, cas) {
 		err = errNoCertificate
 	}
-	return &LinkReader{checkedReplies{transport}}, err
+	return &LinkReader{transport: checkedReplies{transport}}, err
 }
 
 // Open reads an object, or fails with fs.ErrNotExist. It calls for a fresh link whenever it has to go on from where a connection broke.
@@ -76,7 +81,7 @@ func (r *LinkReader) Open(ctx context.Context, link func() (string, error)) (io.
 	if filepath.IsAbs(first) {
 		return os.Open(first)
 	}
-	d := &linkedDownload{ctx: ctx, transport: r.transport, link: link, unused: first}
+	d := &linkedDownload{LinkReader: r, ctx: ctx, link: link, unused: first}
 	if err := d.connect(); err != nil {
 		return nil, err
 	}
@@ -84,17 +89,18 @@ func (r *LinkReader) Open(ctx context.Context, link func() (string, error)) (io.
 }
 
 type linkedDownload struct {
-	ctx       context.Context
-	transport http.RoundTripper
-	link      func() (string, error)
-	unused    string // This is a link that has yet to be tried, or is empty.
-	offset    int64
-	body      io.ReadCloser
-	failures  int // This counts the requests since the last byte came.
+	*LinkReader
+	ctx      context.Context
+	link     func() (string, error)
+	unused   string // This is a link that has yet to be tried, or is empty.
+	offset   int64
+	body     io.ReadCloser
+	failures int // This counts the requests since the last byte came.
 }
 
 // A download gives up after so many fruitless requests. Their pauses double, and add up to some 12 seconds.
-const linkTries, firstLinkPause = 10, 25 * time.Millisecond
+// Once the bucket has been reached, giving up would cost all that has been read, so the longest pause is repeated for some ten minutes.
+const linkTries, outageTries, firstLinkPause = 10, 100, 25 * time.Millisecond
 
 // connect repeats a request for the rest of the object.
 func (d *linkedDownload) connect() error {
@@ -113,7 +119,13 @@ func (d *linkedDownload) connect() error {
 // It does not wrap the cause, since callers take an unexpected end for damage, and a missing object for one that never was.
 func (d *linkedDownload) pause(cause error) error {
 	d.failures++
-	if d.failures < linkTries && host.Sleep(d.ctx, host.Real, firstLinkPause<<(d.failures-1)) {
+	tries := linkTries
+	if d.reached.Load() {
+		if tries = outageTries; d.failures == linkTries {
+			slog.Warn("waiting for the bucket", "error", cause)
+		}
+	}
+	if d.failures < tries && host.Sleep(d.ctx, host.Real, firstLinkPause<<(min(d.failures, linkTries-1)-1)) {
 		return nil
 	}
 	return cmp.Or(context.Cause(d.ctx), errors.New("the download failed: "+cause.Error()))
@@ -142,6 +154,7 @@ func (d *linkedDownload) request() (err error) {
 	}
 	if succeeded(reply) && reply.Header.Get("ETag") != "" { // A bucket may send an error with the status 200.
 		d.body = reply.Body
+		d.reached.Store(true)
 		return nil
 	}
 	_ = reply.Body.Close() // It has been read.

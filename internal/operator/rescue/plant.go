@@ -61,6 +61,15 @@ func (p *RestorePlan) CheckFetchable(source *pb.Backup) error {
 	return fmt.Errorf("the nodes can't fetch this source, since %s: restore without --fetch", reason)
 }
 
+// UnreadCensuses have only the root key that the manifest names. So a file that lacks it is refused before the nodes' work, and not after.
+func UnreadCensuses(source *pb.Backup) []Census {
+	var each Census
+	if source.RootKey != "" {
+		each.reportedRootKeys = []string{source.RootKey}
+	}
+	return slices.Repeat([]Census{each}, len(source.Parts))
+}
+
 // CensusOf returns as much of a part's census as Decide and the new map need, from a node's result.
 func CensusOf(r *pb.FetchResult_Shard) Census {
 	return Census{Census: store.Census{LastVerdict: r.LastVerdict, Lost: int(r.DamagedVersions)}, Seed: r.Seed, reportedRootKeys: r.RootKeys}

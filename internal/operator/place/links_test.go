@@ -1,0 +1,39 @@
+package place
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// bucketDownUntil sends an object for any link, unless it is down.
+type bucketDownUntil struct{ time.Time }
+
+func (b *bucketDownUntil) RoundTrip(*http.Request) (*http.Response, error) {
+	if time.Now().Before(b.Time) {
+		return nil, errors.New("connection refused")
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Etag": {"1"}}, Body: io.NopCloser(strings.NewReader("part"))}, nil
+}
+
+func TestALinkReaderOutlastsAnOutageOnceItHasReachedTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := new(bucketDownUntil)
+		r := &LinkReader{transport: bucket}
+		opensDespite := func(outage time.Duration) bool {
+			bucket.Time = time.Now().Add(outage)
+			_, err := r.Open(t.Context(), func() (string, error) { return "https://bucket.example/part", nil })
+			return err == nil
+		}
+		must.Equal(t, opensDespite(20*time.Second), false)
+		must.Equal(t, opensDespite(10*time.Second), true)
+		must.Equal(t, opensDespite(9*time.Minute), true)
+		must.Equal(t, opensDespite(11*time.Minute), false)
+	})
+}
