@@ -11,12 +11,17 @@ import (
 // These bound the objects that one pipeline reads ahead.
 const aheadObjects, aheadBytes = 64, 48 << 20
 
+// A node that fetches its parts reads so many times as far ahead in the annexes. One slow download holds up all that follow it,
+// and each has to wait for its link first.
+const nodesLead = 4
+
 // pipeline reads objects side by side, and visits them in order. It visits none after an error.
 type pipeline struct {
 	rt      host.Runtime
 	readers *host.Group
 	ahead   []*fetch
 	size    int64
+	lead    int64 // The bounds are multiplied by this.
 	err     error
 }
 
@@ -28,11 +33,13 @@ type fetch struct {
 	err   error
 }
 
-func newPipeline(rt host.Runtime) *pipeline { return &pipeline{rt: rt, readers: host.NewGroup(rt)} }
+func newPipeline(rt host.Runtime) *pipeline {
+	return &pipeline{rt: rt, readers: host.NewGroup(rt), lead: 1}
+}
 
 // add first visits earlier objects, until there is room.
 func (p *pipeline) add(size int64, read, visit func() error) error {
-	for p.err == nil && len(p.ahead) > 0 && (len(p.ahead) >= aheadObjects || p.size+size > aheadBytes) {
+	for p.err == nil && len(p.ahead) > 0 && (int64(len(p.ahead)) >= p.lead*aheadObjects || p.size+size > p.lead*aheadBytes) {
 		p.visitNext()
 	}
 	if p.err != nil {

@@ -169,6 +169,9 @@ func (r *reading) moveTo(at *tip) {
 func (r *reading) takeAll(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	segments, annexes, id := newPipeline(r.rt), newPipeline(r.rt), r.tip.base()
+	if r.wanted != nil {
+		annexes.lead = nodesLead
+	}
 	defer segments.readers.Wait()
 	defer annexes.readers.Wait()
 	defer cancel()
