@@ -73,11 +73,19 @@ cp -a shared sunday
 ledgerlock revoke a17 --profile alice.toml
 rm -r shared; mv sunday shared
 cp prod/node-1/root-keys .
-stop node-{1,2,3}`,
+stop node-{1,2,3}
+fetched() {
+	ask "$@"
+	"$@" --confirm $token 2>restore.log &
+	local command=$!
+	until grep -qs 'folders are ready' restore.log; do kill -0 $command; sleep 0.1; done
+	serve new/node-*
+	wait $command || { cat restore.log; false; }
+}`,
 		edits: map[string]string{
-			"ledgerlock restore --from s3://backups/ledgerlock": "confirmed ledgerlock restore --from backups/sunday",
+			"ledgerlock restore --fetch --from s3://backups/ledgerlock": "fetched ledgerlock restore --fetch --from backups/sunday",
 
-			"ledgerlock resume\n":           "stop anchor-{1..5}; serve new/{node,anchor}-*; ask ledgerlock resume\n",
+			"ledgerlock resume\n":           "stop anchor-{1..5}; serve new/anchor-*; ask ledgerlock resume\n",
 			"TOKEN":                         "$token",
 			"ledgerlock clients  ":          "ask ledgerlock clients ",
 			"4711":                          "$token",
