@@ -137,7 +137,7 @@ func TestWatchersWhoseNodeCannotServeComeToAnotherInTurn(t *testing.T) {
 			dials++
 		}
 	}
-	each(c.nodes, func(s *server) { s.SpareHandshakes = 1 })
+	c.a.SpareHandshakes, c.c.SpareHandshakes = 1, 1
 	c.b.part(c.a, c.c)
 	c.RunFor(10 * time.Second)
 	if dials == 0 || dials > fleet/2 {
