@@ -53,8 +53,45 @@ The second row was a wrong guess: on shared cores, fetching gains little time. E
 - `scenario.TestNodesFetchTheirShardsThroughKillsAndNameWhatIsAltered` alters, cuts or deletes 12 objects of an archive in turn, and each part of a backup. Meanwhile it kills nodes and the command, cuts power and breaks connections at random steps. It then looks up every verdict and version. It passed with seeds 1 to 13.
 - `e2e.TestNodesFetchFromABucketAndOnlyThenIsTheOldClusterEnded` has real processes, a bucket that fails, and kills on both sides of the old cluster's end.
 - A loop killed the real command ever later, and some nodes, with an archive that release 0.5 had written. It found a crash in the last note of a repeat, after the cluster was whole. A kill just after the claim may ask for a new token, since the cluster that the first one named has ended by then.
+- A review found that a node whose disk went back to a snapshot from an earlier order, after it had its map, opened those stores. They now get their names only with the map.
+- A full disk left a deleted file open, since Pebble does not close a file whose last sync fails. The node then had no room for a second try.
+- The backups of releases 0.2 to 0.5 were each fetched once, and gave their recorded answers. That of 0.1 names no root key, and restores without `--fetch`.
 - A repeat keeps its tag, so the record may get two claims with one tag. It would have answered with the cuts of the first. Only the last counts now.
 
 ## A question for separate machines
 
 Do three nodes of four cores reach 170 MB/s with at least 15 GB from a bucket on another machine, do six go faster, and is the limit the nodes or the source? One machine can't tell, since its nodes share their cores, their disk and the source's cache.
+
+Three hosts of four cores took 11 million commits of 1 KiB, to 60,000 objects in 12 shards. That made an archive of 15.0 GB, and 17.5 GB on each node. The bucket was versitygw on a machine of eight cores, which also ran the command.
+All were virtual machines on shared hosts, whose network is a tunnel on their own cores. Each restore ran once, ended the cluster before it, and had its heads checked.
+
+| | Three nodes | Six nodes |
+|---|--:|--:|
+| The limit: every replica reads its own copy, so 45 GB, at the 343 MB/s that plain downloads from that machine got in all | 131 s | 131 s |
+| **From the plan's command to service** | **164 s, or 91 MB/s** | **131 s, or 115 MB/s** |
+| The plan | 0.7 s | 0.7 s |
+| The nodes' folders were ready at | 1.3 s | 1.4 s |
+| Fetching: the first node, half of them, and the last | 99, 147 and 156 s | 63, 69 and 120 s |
+| The old cluster had ended, and the nodes had their map, at | 160.5 s | 127.1 s |
+| The anchors, `resume` and the date | 3.8 s | 3.7 s |
+| Each node's processor time | 236 to 254 s | 125 to 151 s |
+| The most disk, over the live cluster's | 0.99 | 1.00 |
+| A node's most memory | 1.47 GiB | 1.34 GiB |
+
+With so few nodes, 90% is the last. The first three hosts began 4 to 6 s late, since they were still deleting their old data. While the three nodes fetched, their cores did this:
+
+| Node | Plain downloads, alone and beside the other two | Fetched at | The node | The tunnel | The rest of the system | Waiting for the disk | Idle |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The first to finish | 370 and 137 MB/s | 152 MB/s | 59% | 5% | 15% | 1% | 19% |
+| The second | 116 and 88 | 102 | 43% | 6% | 16% | 1% | 34% |
+| The last | 154 and 118 | 96 | 39% | 5% | 14% | 1% | 41% |
+
+- **The aim is missed there, and the source is the limit.** The last were last because their paths from it were slow. The plain downloads were 12 at a time, for only 2 s each, so that limit is rough. The source's processors were 84% idle.
+- **The work divides.** Twice the nodes each took 55% of the processor time. At 245 s for 15 GB, a node of four such cores could take at most 245 MB/s.
+- **Reading 48 MB ahead was a wrong guess.** In the first try the two slower nodes took 50 and 53 MB/s, and were stopped at three quarters. Annexes are used in order, so one slow download held up the other eleven. With 192 MB they took 96 and 102, for up to 0.4 GiB more memory. The fastest went from 148 to 152.
+- **The time left** was too long at first: 234 s, when about 140 were. It goes by the pace so far, and the last node gains once the others have finished.
+
+### What stands in the way
+
+The source sends every byte three times. If one replica of each shard fetched, and passed its pages on, a source like this one would allow three times the rate, but each node would also send twice what it fetches. That is not built.
+Beyond that it is the processors. A fifth of a node's time goes to SHA-256, of each annex, each page and the rows, and it parses every record three times.
