@@ -274,6 +274,9 @@ type (
 const (
 	// RolloutCommitted means that the rollout has committed there.
 	RolloutCommitted = fleet.Committed
+	// RolloutUncompared is what an operator gets in place of RolloutCommitted. The ID has committed the planned version there,
+	// but an operator can't tell whether that has the rollout's contents.
+	RolloutUncompared = fleet.Uncompared
 	// RolloutPending means that a run would commit there.
 	RolloutPending = fleet.Pending
 	// RolloutMoved means that another change came first, so the ID is closed there, or will be.

@@ -44,7 +44,7 @@ func TestAnOperatorIsToldOfABadChangeAndAbortsIt(t *testing.T) {
 	for _, seen := range []*command{
 		olga.run(ok, "fleet", "status", "--by", "model").says("model=x200: 1 appliance: 0 current, 0 behind, 1 failed", "no model: 1 appliance"),
 		olga.run(ok, "fleet", "status", "fleet/", "--select", "model notin (x100),model", "--json").says(`"labels":{"model":"x200"}`, `"appliances":1`),
-		olga.run(ok, "rollouts", "show", id, "--list").says("1 failed"),
+		olga.run(ok, "rollouts", "show", id, "--list").says("2 uncompared", "1 failed"),
 	} {
 		if !seen.said("check: (not shown to an operator)") || seen.said("bad for") {
 			t.Errorf("an operator has seen %q", seen.stdout.String())

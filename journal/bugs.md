@@ -238,6 +238,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [marker-lost-with-shard](bugs/marker-lost-with-shard.md): After one shard's loss, a rollout overwrote agents' reports.
 - [old-rollout-commits-after-its-abort](bugs/old-rollout-commits-after-its-abort.md): During an upgrade, an ID committed after its abort had exited 0.
 - [old-run-of-fast-id-overwrites-hotfix](bugs/old-run-of-fast-id-overwrites-hotfix.md): A rollout that an earlier release began with an ID from a fast clock could overwrite a hotfix.
+- [operator-is-told-committed](bugs/operator-is-told-committed.md): An operator was told that a rollout had committed where its ID had other contents.
 - [overload-misses-callers-without-deadline](bugs/overload-misses-callers-without-deadline.md) (open): An overload does not hold back callers that give up without stating a deadline.
 - [piped-commit-passes-reconcile](bugs/piped-commit-passes-reconcile.md): A `commit` that still read its input passed `reconcile`.
 - [planner-cannot-abort-lost-plan](bugs/planner-cannot-abort-lost-plan.md): The state directory that made a lost plan can't abort it.

@@ -224,6 +224,9 @@ func (r *reportFlags) run(idText string, call func(*cli.Invocation, ledgerlock.R
 		if report.NoPlan && counts[ledgerlock.RolloutPending] > 0 {
 			cli.Note(r.cmd, "the rollout has lost its plan, or never had one, so no new run will commit to the pending objects, and some may have changed since it began")
 		}
+		if counts[ledgerlock.RolloutUncompared] > 0 {
+			cli.Note(r.cmd, "uncompared: the ID has committed there, but an operator can't tell whether with the rollout's contents")
+		}
 		if report.Unstored {
 			cli.Note(r.cmd, "the cluster could not store a plan for this revert, so rollouts list lacks it, and a command about it needs --prefix")
 		}
@@ -291,7 +294,11 @@ func statusLine(o ledgerlock.RolloutStatus) string {
 func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutReport, objects int, counts map[ledgerlock.RolloutState]int) {
 	summary := map[string]any{"id": id, "prefix": report.Prefix, "aborted": report.Aborted, "no_plan": report.NoPlan, "objects": objects}
 	var parts []string
-	for i, state := range r.states {
+	states := r.states
+	if counts[ledgerlock.RolloutUncompared] > 0 { // Nothing is then known of how many have committed.
+		states = append([]ledgerlock.RolloutState{ledgerlock.RolloutUncompared}, states[1:]...)
+	}
+	for i, state := range states {
 		if summary[string(state)] = counts[state]; i < 4 || counts[state] > 0 { // The states after the fourth are rare.
 			parts = append(parts, fmt.Sprintf("%d %s", counts[state], strings.ReplaceAll(string(state), "_", " ")))
 		}
@@ -301,7 +308,7 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 			summary[string(report)] = counts[report]
 		}
 		n := reportCounts{counts[fleet.Applied], counts[fleet.Failed], counts[fleet.RolledBack], counts[fleet.Silent], counts[fleet.Off], counts[fleet.Held], counts[fleet.Scheduled]}
-		parts[len(parts)-1] += "; of the committed, " + n.String()
+		parts[len(parts)-1] += fmt.Sprintf("; of the %s, %s", states[0], n.String())
 	}
 	title := fmt.Sprint("rollout ", id)
 	if r.reverts() {

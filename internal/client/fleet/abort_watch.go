@@ -20,9 +20,7 @@ import (
 // The abort therefore sets a mark first, and a run keeps looking for that. It is still the closures that make an abort final.
 
 const (
-	// abortMark follows a plan's name in that of the mark of its abort.
-	abortMark = "aborted"
-	// abortMarks is how many places that mark has. It is in the first whose shard still takes the ID, which one with a loss does not.
+	// abortMarks is how many places proof.AbortMark has. It is in the first whose shard still takes the ID, which one with a loss does not.
 	abortMarks = 32
 	// A commit waits for a new look at the marks once so many have started since the last, or so much time has passed.
 	commitsPerLook = 1024
@@ -38,7 +36,7 @@ var errAborted = errors.New("the rollout has been aborted")
 
 // askAbortMark reports whether a plan has the mark. If how is Resolve, it sets it.
 func (f Fleet) askAbortMark(ctx context.Context, how idCall, name string, id proof.ID) (bool, error) {
-	for i, mark := 1, name+abortMark; i <= abortMarks; i, mark = i+1, name+abortMark+strconv.Itoa(i) {
+	for i, mark := 1, name+proof.AbortMark; i <= abortMarks; i, mark = i+1, name+proof.AbortMark+strconv.Itoa(i) {
 		if a, err := f.ask(ctx, how, mark, id); err == nil || fatal(err) != nil {
 			return a.State == Closed, err
 		}

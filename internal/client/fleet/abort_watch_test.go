@@ -56,7 +56,7 @@ func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 	for name, test := range map[string]struct{ lost, prefix string }{
 		"nothing is lost":          {"nothing", ""},
 		"a part is aborted":        {"nothing", "site/0"},
-		"the mark's shard is lost": {abortMark, ""},
+		"the mark's shard is lost": {proof.AbortMark, ""},
 		"a page is lost":           {"/1", ""},
 		"the root is lost":         {proof.PlanRoot(largeFleetID), "site/"},
 	} {

@@ -149,6 +149,8 @@ const (
 	Dropped   State = "dropped"
 	Damaged   State = "damaged"
 	Lost      State = "lost"
+	// Uncompared takes the place of Committed in all that an operator is told.
+	Uncompared State = "uncompared"
 )
 
 // Fleet runs operations on many objects, as one identity.

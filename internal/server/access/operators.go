@@ -1,8 +1,11 @@
 package access
 
 import (
+	"strings"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
@@ -14,6 +17,10 @@ func permitOperator(who *pki.Identity, request *pb.Request) *pb.Reply {
 	looks := request.GetRead() != nil || request.GetLookup() != nil || request.GetEvidence() != nil
 	if !looks && request.GetResolve() == nil || request.TurnToken != 0 || request.GetRead().GetStandsFor() != nil {
 		return refusal(pb.Reply_DENIED, "%s may not read or write %q", who, request.Object)
+	}
+	// A plan's other marks would have everyone told that the rollout has finished, or been reverted.
+	if _, _, page, ok := proof.CutPlanPage(request.Object); ok && !looks && !strings.HasPrefix(page, proof.AbortMark) {
+		return refusal(pb.Reply_DENIED, "%s may only abort a rollout", who)
 	}
 	return nil
 }

@@ -59,6 +59,9 @@ func PlanNamesOf(prefix string, id ID) string {
 // WavesMark follows a plan's name in that of the object on which a run closes its ID, if it goes in waves that the plan lacks.
 const WavesMark = "waves"
 
+// AbortMark follows a plan's name in those of the objects on which an abort closes its ID. A number may follow it.
+const AbortMark = "aborted"
+
 // CutPlanPage takes apart the name of a plan's page. The plan's name is all but the page's.
 func CutPlanPage(object string) (prefix string, id ID, page string, ok bool) {
 	prefix, rest, _ := strings.Cut(object, planMark)

@@ -106,8 +106,19 @@ func TestDrillResumesRebootedAnchors(t *testing.T) {
 
 func TestDrillOfAFleetsReturn(t *testing.T) {
 	t.Parallel()
-	playDrill(t, "15s:power-off 16s:stop:node-1,node-2,node-3,anchor-1 17s:start:node-2,node-3 20s:power-on 22s:start:node-1,anchor-1 25s:end",
+	_, digests := playDrill(t, "15s:power-off 16s:stop:node-1,node-2,node-3,anchor-1 17s:start:node-2,node-3 20s:power-on 22s:start:node-1,anchor-1 25s:end",
 		"of 20 within 20s", "of 20 within 3m0s", "connections of a node")
+	var back comeback
+	for _, path := range digests {
+		g, err := readDigest(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		back.add(g.Comeback, g.First)
+	}
+	if n := back.phase(func(a arrival) int64 { return a.Head }).within(time.Minute); n != 20 {
+		t.Errorf("only %d of 20 had a head and every verdict within a minute", n)
+	}
 }
 
 func TestAReturnFailsWithoutStatusOrOverTheMemoryBudget(t *testing.T) {

@@ -60,6 +60,11 @@ func TestAnOperatorWhoRemembersSeesWhatAnAdminDoes(t *testing.T) {
 			f.finish(f.startRun(f.operator()))
 			compare()
 			shown := f.show()
+			for i := range shown {
+				if shown[i].State == ledgerlock.RolloutCommitted {
+					shown[i].State = ledgerlock.RolloutUncompared
+				}
+			}
 			f.admin, olga = olga, f.admin
 			must.Equal(t, fmt.Sprint(f.show()), fmt.Sprint(shown))
 			f.admin, olga = olga, f.admin
@@ -73,6 +78,27 @@ func TestAnOperatorWhoRemembersSeesWhatAnAdminDoes(t *testing.T) {
 			compare()
 		})
 	}
+}
+
+func TestAnOperatorIsNotToldThatOtherContentsAreTheRollouts(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies, rollouts.Applies)
+	f.plan.PlanOnly = true
+	f.finish(f.startRun(f.admin))
+	for i, contents := range []string{"new", "other"} {
+		must.Do(committed(begin(f.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return f.admin.Put(ctx, configOf(i), []byte(contents), ledgerlock.WithID(f.plan.ID))
+		}).wait()))
+	}
+	f.RunFor(time.Second)
+	f.shows("applied reused pending")
+
+	f.admin = f.onCall()
+	f.shows("uncompared uncompared pending")
+	must.Equal(t, f.show()[0].Report, ledgerlock.RolloutApplied)
+	aborted := get(f.admin, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return f.admin.AbortRollout(ctx, ledgerlock.RolloutQuery{ID: f.plan.ID})
+	})
+	must.Equal(t, aborted.Objects[1].State, ledgerlock.RolloutUncompared)
 }
 
 func TestNoReplyToAnOperatorHasASecret(t *testing.T) {
@@ -144,6 +170,20 @@ func TestAnOperatorAbortsARolloutUntilItIsRevoked(t *testing.T) {
 		read := &pb.Read{Nonce: make([]byte, 16), Limit: 1, Contents: true}
 		reply := f.send(operatorID, node, &pb.Request{Object: "fleet/a0/status", Call: &pb.Request_Read{Read: read}}).wait()
 		must.Equal(t, len(reply.GetContents())+len(reply.GetProofs()), 0)
+	}
+}
+
+func TestAnOperatorCanMarkARolloutOnlyAsAborted(t *testing.T) {
+	c := newCluster(t)
+	id := c.newID()
+	plan := proof.NewPlanName("fleet/", id)
+	for mark, want := range map[string]pb.Reply_Status{
+		string(fleet.PhaseFinished): pb.Reply_DENIED, string(fleet.PhaseReverted): pb.Reply_DENIED, proof.WavesMark: pb.Reply_DENIED,
+		proof.AbortMark + "1": pb.Reply_OK,
+	} {
+		request := resolveRequest(id)
+		request.Object = plan + mark
+		must.Equal(t, c.send(operatorID, c.a, request).wait().Status, want)
 	}
 }
 
