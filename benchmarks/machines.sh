@@ -6,10 +6,10 @@
 #
 #   ROUND_TRIP (2ms), MTU (60000)
 #   NODES (4), ANCHORS (5), PARTS (4)
-#   NODE_CPUS     cores for each node in turn ("0-3 4-7 8-11 12-15"). A shorter list is repeated.
-#   ANCHOR_CPUS   the same for the anchors ("16 17 18 19 20")
-#   LINK_CPUS     cores of the delay (21-23), which also do the receivers' work in the kernel
-#   LOAD_CPUS     cores of the load (24-31)
+#   NODE_CPUS     cores for each node in turn ("0-2 3-5 6-8 9-11"). A shorter list is repeated.
+#   ANCHOR_CPUS   the same for the anchors ("12 13 14 15 16")
+#   LINK_CPUS     cores of the delay (17-19), which also do the receivers' work in the kernel
+#   LOAD_CPUS     cores of the load (20-31). With fewer than three for each part, the load itself sets the p99.
 #   STEAL         machines that are stopped in bursts, one at a time: "node", "anchor", "node anchor" or "node-2" (none)
 #   STEAL_FLAGS   flags of ./steal, such as "-least 50". By default each loses 25 to 50% for 5 s, in bursts of about 8 ms.
 #   HOG           a node whose cores each get a busy loop, such as "node-2" (none)
@@ -35,8 +35,8 @@ work=$DATA_DIR
 PROGRAM=$(realpath "$(command -v "${LEDGERLOCK:-ledgerlock}")")
 LOADER=$(realpath "$(command -v "${BENCH:-$PROGRAM}")")
 export PROGRAM LOADER LOG_DIR=${LOG_DIR:-$work/logs} NODES=${NODES:-4} ANCHORS=${ANCHORS:-5} PARTS=${PARTS:-4}
-export NODE_CPUS=${NODE_CPUS:-0-3 4-7 8-11 12-15} ANCHOR_CPUS=${ANCHOR_CPUS:-16 17 18 19 20} LOAD_CPUS=${LOAD_CPUS:-24-31}
-link_cpus=${LINK_CPUS:-21-23}
+export NODE_CPUS=${NODE_CPUS:-0-2 3-5 6-8 9-11} ANCHOR_CPUS=${ANCHOR_CPUS:-12 13 14 15 16} LOAD_CPUS=${LOAD_CPUS:-20-31}
+link_cpus=${LINK_CPUS:-17-19}
 
 machines=()
 for ((i = 1; i <= NODES; i++)); do machines+=("node-$i"); done

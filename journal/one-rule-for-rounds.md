@@ -65,7 +65,7 @@ The host held the earlier build's first and third turns back by 18 and 43 core-s
 | Three sites, at 2,000/s | 15.8, 15.6, 15.9; 21, 19, 20; 6.6 to 6.7 cores | 15.6, 15.5, 15.9; 18, 19, 20; 6.0 to 6.4 cores |
 | `machines.sh`, with 12,000 clients at 20,000/s | 13.6, 14.0, 14.3; 24, 30, 31; 190 to 198 µs | 9.8, 10.7, 10.3; **55, 44, 67;** 354 to 366 µs |
 
-**With 2 ms between processes, the median fell by a quarter, but p99 nearly doubled, and we have not found why.** In the traced runs it lay outside the stages that we timed, whose p99 stayed at 13 ms, and one run with a fixed round of 2 ms had 22.
+**With 2 ms between processes, the median fell by a quarter, but p99 nearly doubled.** [That was the load's own limit](the-tail.md#the-tail-of-machinessh-was-its-loads). In the traced runs it lay outside the stages that we timed, whose p99 stayed at 13 ms, and one run with a fixed round of 2 ms had 22.
 So it seems to follow the number of batches. The link's three threads carry several times as many packets, and the load checks a signature for each batch. We measured neither, and a node's reading and replying were not timed.
 The benchmark's stolen time has been run only with 0.5 here, where it took p99 from 50 to 72 ms on a busy machine.
 

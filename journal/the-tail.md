@@ -24,7 +24,19 @@ Four nodes shared 12 cores of a quiet machine, with a real disk and a fleet of 6
 | 5 | The calls of 4 s were lost in the paused node's full socket. It woke, took its pause for a queue of 3 s, and its pongs asked for 10 s of patience. | A pause counts towards no queue. |
 | 6 | A planned stop's slowest call took 237 ms. Its client had moved while the call was under way, and its tender then closed the former socket as an old probe's. | That socket stays open. |
 
-Changes 2 to 4 were measured only together.
+Changes 2 to 4 were measured only together. With all six, another such machine saturated at 152,000/s, and was offered 107,000. Its host held two of the runs back.
+
+| Fault | Core-seconds that the host took | p99 of the run | While the node is away | After its return | The slowest call |
+|---|--:|--:|--:|--:|--:|
+| Killed | 124 | 93 | 26 / 467 | 48 / 139 | **665** |
+| Cut off | 4 | 429 | 21 / 549 | 21 / 49 | **667** |
+| Paused | 1 | 424 | 16 / 582 | 20 / 156 | **901** |
+| Paused | 109 | 444 | 37 / 832 | 54 / 243 | **2,016** |
+| Stopped, at 40,000/s | 4 | 15 | 7 / 27 | 9 / 24 | **41** |
+
+So the goal of 1 s was met in three runs of four, and that of 100 ms for a planned stop in its one run. The least for a silent node is the client's two waits of 200 ms, which most of the slow calls took.
+**What stands in the way is a call that reaches a paused node just before it wakes.** It is lost in the full socket, or waits behind the stale calls there. The pong still asks for patience, so in the slow run its next copy left after 1.2 s.
+After a pause, one of the other nodes also stretched its election time-out to about 3 s. We did not trace that, and a second fault then would take as long.
 
 **Pacing has a price.** Catching up now takes about as long as the absence, in place of a fifth of it, and the group has one copy fewer meanwhile. A second fault, or a planned stop, lifts the pace at once, but then finds more to send.
 The deputy also leads two shards for longer. So only a leader that is short of processor time paces, and never a follower that it would wait for.
@@ -37,6 +49,19 @@ The deputy also leads two shards for longer. So only a leader that is short of p
 | In Raft's storage | That is not told which follower asks. |
 
 We also had the router wake its parked calls as soon as one was served. A leader that parks a call itself then never stopped, which a scenario found. The next look is at most 10 ms away.
+
+## The tail of `machines.sh` was its load's
+
+With the new rounds, that benchmark had [twice the p99](one-rule-for-rounds.md#on-one-machine-in-turns), outside the nodes. We suspected its link. These are single runs of 6 s, with 12,000 clients at 20,000/s.
+
+| Cores for each node | For the link | For each part of the load | p50 / p99, ms |
+|--:|--:|--:|--:|
+| 4 | 3 | 2 | 10.7 / 84, 10.4 / 60, and over TLS 11.1 / 88 |
+| 3 | 7 | 2 | Over TLS 9.4 / 86. By datagram 15.3 / 28, in a run that the host held back, and whose rounds were longer. |
+| 3 | 3 | **3** | **10.3 / 22** |
+| 2 | 7 | **3** | **10.7 / 17** |
+
+More cores for the link change nothing, and one more for each part of the load removes the tail. A client checks one signature for each batch, so shorter rounds gave those processes more work. The script's defaults are now the third row's.
 
 ## The question for separate machines
 
