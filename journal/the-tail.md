@@ -61,7 +61,7 @@ With the new rounds, that benchmark had [twice the p99](one-rule-for-rounds.md#o
 | 3 | 3 | **3** | **10.3 / 22** |
 | 2 | 7 | **3** | **10.7 / 17** |
 
-More cores for the link change nothing, and one more for each part of the load removes the tail. A client checks one signature for each batch, so shorter rounds gave those processes more work. The script's defaults are now the third row's.
+More cores for the link change nothing, and one more for each part of the load removes the tail. A client checks one signature for each batch, so shorter rounds probably gave those processes more work. The script's defaults are now the third row's.
 
 ## The question for separate machines
 
