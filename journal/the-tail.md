@@ -128,3 +128,7 @@ It had the worse tail, as in the two earlier trials, and the nodes were only 2 t
 
 Three nodes that shared two cores had a p50 of 19 ms at 500 commits/s, and 4 to 5 ms with no round. A share of two thirds of a core can never have a whole one to spare.
 Half of a share of under two cores now counts as that core. A crowded node, with one thread, keeps the old rule, since its batches cost its neighbours as much.
+
+## Beside release 0.5, on 4, 8 and 16 nodes
+
+**The question:** with all of this, do more nodes serve more commits within 50 ms, is no figure worse than 0.5's on the same machines, and how far is each from the bare chain? The goals name those three sizes, so it takes 16 nodes.
