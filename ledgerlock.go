@@ -88,6 +88,8 @@ func ParseProfileWithKey(data []byte, key crypto.Signer) (*Profile, error) {
 // Join gets the profile of a new name, by a token from `ledgerlock token create`. The key is Ed25519 or P-256.
 // Addresses, if there are any, replace the token's. Of the options, only [WithDialer] counts.
 //
+// With a token that replaces a name, the key must be new: the cluster can't tell most earlier keys, and would serve them again.
+//
 // Store the key durably first. After any error the name may have joined, and only this key can then have it.
 // Calling Join again with that key is safe, and takes no second use. If the token has been revoked, use another with the same rights.
 //

@@ -452,6 +452,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `operator/enrolment`
 
 - [renew-lengthens-certificates](bugs/renew-lengthens-certificates.md): `renew` turned a certificate of 90 days into one of ten years.
+- [replacement-keeps-the-old-key](bugs/replacement-keeps-the-old-key.md): A replacing token certified an enrolled or earlier key again.
 - [restore-misses-moved-anchors](bugs/restore-misses-moved-anchors.md): `restore` did not look for anchors that had moved since the backup.
 - [retire-overlooks-enrolled-appliances](bugs/retire-overlooks-enrolled-appliances.md): Retiring the CA shut out enrolled appliances that were off.
 - [revoked-admins-joiners-unnamed](bugs/revoked-admins-joiners-unnamed.md): Revoking an admin said nothing of those who had joined by its tokens.

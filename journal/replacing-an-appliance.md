@@ -27,11 +27,11 @@ We built only the chosen options. The others were weighed on paper.
 | Where is a factory's list? | In the token's change | About 8,000 names would fit. |
 | | **In changes of its own, after the token** | Chosen. The secret is printed only after the last. |
 
-`join` reuses the key of a profile that is already at `--out`, so that a repeat is safe. With a replacing token that would certify the old key again, and a thief with a copy could then renew, since the online issuer goes by the key's record. So the issuer refuses the key with which the name last joined. It can't know an enrolled key.
+`join` reuses the key of a profile that is already at `--out`, so that a repeat is safe. With a replacing token that would certify the old key again, and a thief with a copy could then renew, since the online issuer goes by the key's record. So the issuer refuses the key with which the name last joined. It can't know an enrolled key, or one from before that, so `join` itself [takes only a key that it has made](bugs/replacement-keeps-the-old-key.md).
 
 ## What is left
 
-If every disk goes back to a snapshot from between the token and its use, and an admin confirms `resume` all the same, nothing shows that a change is missing, and the old key works again. The record helps only if an admin's command has followed the join.
+If every disk goes back to a snapshot from between the token and its use, and an admin confirms `resume` all the same, nothing shows that a change is missing, and the old key works again. The record helps only if an admin's command has followed the join, and only from the next `record check` or change of access. That word is false, so this is outside the fault model.
 
 ## The checks
 

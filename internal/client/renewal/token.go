@@ -33,6 +33,8 @@ type Token struct {
 	Addresses []string
 	// Disowned names the removed nodes that may pose as the cluster.
 	Disowned []string
+	// Replaces is the number of the revocation that a join makes, or 0 if the token replaces nobody.
+	Replaces uint64
 }
 
 // NewToken makes a secret for a CA's cluster.
@@ -47,7 +49,8 @@ func (t Token) Public() ed25519.PublicKey { return t.Key.Public().(ed25519.Publi
 
 // Text encodes the token, secret included.
 func (t Token) Text() string {
-	data, _ := (&pb.TokenSecret{Seed: t.Key.Seed(), Ca: t.CA, Addresses: t.Addresses, Disowned: t.Disowned}).MarshalVT() // It has no field that can fail.
+	secret := &pb.TokenSecret{Seed: t.Key.Seed(), Ca: t.CA, Addresses: t.Addresses, Disowned: t.Disowned, Replaces: t.Replaces}
+	data, _ := secret.MarshalVT() // It has no field that can fail.
 	return tokenMark + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
@@ -63,7 +66,7 @@ func ParseToken(text string) (Token, error) {
 		len(secret.Seed) != ed25519.SeedSize || len(secret.Ca) != ed25519.PublicKeySize || len(secret.Addresses) == 0 {
 		return Token{}, fmt.Errorf("%w: the token is cut short, or mistyped", link.ErrInvalid)
 	}
-	return Token{ed25519.NewKeyFromSeed(secret.Seed), secret.Ca, secret.Addresses, secret.Disowned}, nil
+	return Token{ed25519.NewKeyFromSeed(secret.Seed), secret.Ca, secret.Addresses, secret.Disowned, secret.Replaces}, nil
 }
 
 // Join gets a certificate for a name and a key, on a network on which that key is the applicant's. It tries until it is refused, or ctx ends.

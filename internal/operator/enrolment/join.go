@@ -1,6 +1,8 @@
 package enrolment
 
 import (
+	"bytes"
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"errors"
@@ -18,6 +20,9 @@ import (
 
 // A name belongs to the key that joins with it. So that key is durable before it is sent, and a repeat finds it:
 // in its own file, in a pending one beside the profile, or in the profile itself.
+//
+// A token that replaces a name takes only a key that was made for it. Any other may be one that it is to end, since the register
+// knows neither an enrolled key nor which keys a name had before its last.
 
 const pendingKeySuffix = ".joining"
 
@@ -36,7 +41,7 @@ func (j Joining) Save(token renewal.Token, join func(crypto.Signer) (*profile.Pr
 	}
 	var joined *profile.Profile
 	if old == nil {
-		joined, err = j.saveNew(join)
+		joined, err = j.saveNew(token, join)
 	} else if joined, err = join(old.Credentials.Key); err == nil {
 		if stored := old.Renewal().Stored(); descends(stored, joined.Credentials) {
 			joined = old
@@ -47,8 +52,10 @@ func (j Joining) Save(token renewal.Token, join func(crypto.Signer) (*profile.Pr
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(j.Path + pendingKeySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	for _, path := range []string{j.Path, cmp.Or(j.KeyFile, j.Path)} {
+		if err := os.Remove(path + pendingKeySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	return joined, nil
 }
@@ -76,10 +83,17 @@ func (j Joining) earlier(token renewal.Token) (*profile.Profile, error) {
 	if c := old.Credentials; c.Identity.Name != j.Name || c.Identity.Online == nil || c.Enrolled != nil || !c.CA.Key().Equal(token.CA) {
 		return nil, fmt.Errorf("%s is the profile of %s in cluster %s, which this join would not repeat, so it is not replaced", j.Path, c.Identity, c.CA.Cluster)
 	}
+	if token.Replaces != 0 && old.Credentials.Identity.Enrolled != token.Replaces {
+		return nil, errOldKey(j.Path)
+	}
 	return old, profile.CheckKeyType(j.Path, old.Credentials.Key, j.KeyType)
 }
 
-func (j Joining) saveNew(join func(crypto.Signer) (*profile.Profile, error)) (*profile.Profile, error) {
+func errOldKey(path string) error {
+	return fmt.Errorf("%s may hold a key that the token is to end: delete the old profile, and any key file, so that join makes a new key", path)
+}
+
+func (j Joining) saveNew(token renewal.Token, join func(crypto.Signer) (*profile.Profile, error)) (*profile.Profile, error) {
 	keyPath, reference := j.Path+pendingKeySuffix, ""
 	if j.KeyFile != "" {
 		var err error
@@ -88,6 +102,11 @@ func (j Joining) saveNew(join func(crypto.Signer) (*profile.Profile, error)) (*p
 		}
 		if reference = keyPath; filepath.Dir(j.KeyFile) == filepath.Dir(j.Path) {
 			reference = filepath.Base(keyPath)
+		}
+		if token.Replaces != 0 {
+			if err := makeOwnKey(keyPath, j.KeyType); err != nil {
+				return nil, err
+			}
 		}
 	}
 	key, err := keyIn(keyPath, j.KeyType)
@@ -105,6 +124,32 @@ func (j Joining) saveNew(join func(crypto.Signer) (*profile.Profile, error)) (*p
 		return nil, err
 	}
 	return joined, host.WriteUsersFile(dir, name, "."+rand.Text(), joined.Marshal())
+}
+
+// makeOwnKey makes a key file, and refuses one that is there already. Until the profile is written the file has a pending name too,
+// by which a repeat knows it as its own.
+func makeOwnKey(path, keyType string) error {
+	pending := path + pendingKeySuffix
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		if _, err := keyIn(pending, keyType); err != nil {
+			return err
+		}
+		if err := os.Link(pending, path); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	key, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if own, err := os.ReadFile(pending); err != nil || !bytes.Equal(key, own) {
+		return errOldKey(path)
+	}
+	dir, err := host.OpenDir(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return dir.SyncDir()
 }
 
 // keyIn returns the key in a file, and durably makes one if that is missing. Two processes that race get the same key.

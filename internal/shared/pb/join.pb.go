@@ -29,7 +29,8 @@ type TokenSecret struct {
 	Seed          []byte                 `protobuf:"bytes,1,opt,name=seed,proto3" json:"seed,omitempty"` // of an Ed25519 key
 	Ca            []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`     // the CA's public key
 	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Disowned      []string               `protobuf:"bytes,4,rep,name=disowned,proto3" json:"disowned,omitempty"` // the removed nodes whose folders may be in other hands
+	Disowned      []string               `protobuf:"bytes,4,rep,name=disowned,proto3" json:"disowned,omitempty"`  // the removed nodes whose folders may be in other hands
+	Replaces      uint64                 `protobuf:"varint,5,opt,name=replaces,proto3" json:"replaces,omitempty"` // as in Token, so that join can insist on a new key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,13 @@ func (x *TokenSecret) GetDisowned() []string {
 		return x.Disowned
 	}
 	return nil
+}
+
+func (x *TokenSecret) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 // Token is what the cluster knows of a token. Its ID is the first 8 bytes of its key's SHA-256, in hex.
@@ -856,12 +864,13 @@ const file_join_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"join.proto\x12\n" +
-	"ledgerlock\x1a\x0eregister.proto\"k\n" +
+	"ledgerlock\x1a\x0eregister.proto\"\x87\x01\n" +
 	"\vTokenSecret\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\fR\x04seed\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x1a\n" +
-	"\bdisowned\x18\x04 \x03(\tR\bdisowned\"\x87\x03\n" +
+	"\bdisowned\x18\x04 \x03(\tR\bdisowned\x12\x1a\n" +
+	"\breplaces\x18\x05 \x01(\x04R\breplaces\"\x87\x03\n" +
 	"\x05Token\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12-\n" +

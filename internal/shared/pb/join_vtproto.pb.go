@@ -25,6 +25,7 @@ func (m *TokenSecret) CloneVT() *TokenSecret {
 		return (*TokenSecret)(nil)
 	}
 	r := new(TokenSecret)
+	r.Replaces = m.Replaces
 	if rhs := m.Seed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -375,6 +376,9 @@ func (this *TokenSecret) EqualVT(that *TokenSecret) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Replaces != that.Replaces {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -769,6 +773,11 @@ func (m *TokenSecret) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replaces != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replaces))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Disowned) > 0 {
 		for iNdEx := len(m.Disowned) - 1; iNdEx >= 0; iNdEx-- {
@@ -1537,6 +1546,9 @@ func (m *TokenSecret) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Replaces != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replaces))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1993,6 +2005,25 @@ func (m *TokenSecret) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Disowned = append(m.Disowned, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			m.Replaces = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replaces |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
