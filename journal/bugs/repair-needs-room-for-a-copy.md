@@ -10,6 +10,7 @@ Status: open
 
 **Fix, in part.** Without room, the replica keeps its store, and copies only what a peer's has taken since its last checkpoint, which takes it past the entry (`replica/stuck.go`). If no peer has applied the entry, it writes a peer's rows of records over those that it can't read (`store/mend_records.go`), and rejoins. A sweep that meets damage no longer gives up such a store either. The store is replaced once there is room.
 A replica whose store doesn't open deletes it, once it has read and checked the copies of a majority of its group (`replica/full_store.go`). That leaves two such replicas of three: only one whole copy could vouch for them, and we would rather stop the shard than rest it on one disk.
+At first a kill just after that deletion left the replica out for good, unless there was a retention. The store's segments were still there, and nothing showed any longer that they could go. So any first copy that waits for room beside such segments now takes the same step (`scenario.TestAReplicaThatIsKilledAsItGivesUpItsStoreStillMakesRoom`).
 On the way we found that two replicas with damaged stores handed the lead back and forth about 30 times a second, since a new leader had not yet heard which followers were sound.
 
 **What was tried.** For two stuck replicas whose third is down, we had each make a checkpoint just before its entry, so that the later could help the earlier. That failed in all of 21 seeds: the waiting retries are proposed again in one entry, which neither can apply. It was taken out.

@@ -70,9 +70,11 @@ func (r *Replica) FindReplacement(ctx context.Context) *Replacement {
 	}
 	defer func() { r.nextCompare = began + (1+compareRest)*(r.Runtime.Elapsed()-began) }()
 	_, last := r.tail.end()
+	// A first copy gains room though its peers have dropped nothing. Its segments may be those of a store that went just before a kill.
+	gains := damaged || empty && r.repairer.awaitsRoom.Load()
 	sources := slices.DeleteFunc(r.peers(), func(m *pb.Member) bool {
 		first := r.offerOf(ctx, m.Node, r.shard)
-		return m.Joining || first.GetProgress().GetSwept() == 0 && !damaged || first.GetOffer().GetCommit() <= last.Index
+		return m.Joining || first.GetProgress().GetSwept() == 0 && !gains || first.GetOffer().GetCommit() <= last.Index
 	})
 	majority := len(slices.DeleteFunc(slices.Clone(shard.Members), (*pb.Member).GetJoining))/2 + 1
 	if len(sources) < majority {

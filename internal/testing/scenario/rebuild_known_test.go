@@ -57,6 +57,20 @@ func TestAReplicaWithoutRoomGivesUpAStoreThatDoesNotOpenOnceAMajorityIsWhole(t *
 	c.ends(c.newClient().put("next"), "v26")
 }
 
+// The disk is as a kill leaves it once the store is gone, and the segments that held its contents are not.
+func TestAReplicaThatIsKilledAsItGivesUpItsStoreStillMakesRoom(t *testing.T) {
+	c := newCluster(t)
+	c.sealedVersions(24, 200<<10)
+	c.a.restartUnopenableWithoutRoom()
+	must.Equal(t, c.RunUntil(time.Minute, func() bool { return slices.Contains(must.Get(c.a.store.List("store")), "shard-1.damaged") }), true)
+	c.a.kill()
+	must.Do(c.a.store.RemoveAll("store/shard-1.damaged"))
+	c.a.start()
+	c.RunFor(time.Minute)
+	c.c.kill()
+	c.ends(c.newClient().put("next"), "v25")
+}
+
 func TestTwoReplicasWithoutRoomReplaceStoresThatDoNotOpen(t *testing.T) {
 	c := newCluster(t)
 	c.sealedVersions(24, 200<<10)
