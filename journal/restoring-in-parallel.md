@@ -48,6 +48,19 @@ These ran once each, with three nodes on 12 cores of a busy machine, so they com
 
 The second row was a wrong guess: on shared cores, fetching gains little time. Each of three replicas assembles the pages for itself, where the command did it once, so it took 151 s of the machines' processors in place of 57. It gains when nodes have cores of their own, and the more so the more there are.
 
+## Two sizes on one machine
+
+`benchmarks/restore.sh` ran on a quiet machine of 32 cores, with three nodes, 12 shards and the archive in a directory. The time is from the plan's command until every replica serves, and includes some 3 s for the cluster's date.
+
+| Archive | Way | Seconds | MB/s | Most disk, over live | Processor seconds | A node's memory, MiB |
+|---|---|---|---|---|---|---|
+| 1.5 GB, on one disk | `--fetch` | 7.9, 7.7, 7.2 | 190 to 209 | 1.04 to 1.05 | 65 to 75 | 1,358 to 1,384 |
+| The same, in turns with that | Folders that carry the data | 8.3, 7.9, 7.8 | 181 to 192 | 1.77 to 1.80 | 45 to 58, without the command | 922 to 1,029 |
+| 14.9 GB, on tmpfs | `--fetch` | 28.4, 27.5, 25.4 | 525 to 587 | 1.00 to 1.01 | 506 to 548 | 1,591 to 1,637 |
+
+On one machine no folder is copied, so at the small size fetching saves disk, and hardly any time. At the large size the processors allow no less than 17 s, and the fetching took 22 to 25.
+**A node's memory was then up to 1.6 GiB, which is above the manual's 1.5.** Go's collector has its default there, where a serving node sets it by its heap.
+
 ## Checks
 
 - `scenario.TestNodesFetchTheirShardsThroughKillsAndNameWhatIsAltered` alters, cuts or deletes 12 objects of an archive in turn, and each part of a backup. Meanwhile it kills nodes and the command, cuts power and breaks connections at random steps. It then looks up every verdict and version. It passed with seeds 1 to 13.
