@@ -4,7 +4,7 @@ Status: fixed
 
 ## Who found it
 
-The author of replacements noted it, and a tester showed it on real processes. No release had it.
+Independent testing of replacements showed it on real processes. No release had it.
 
 ## How it showed
 
