@@ -44,6 +44,9 @@ If gaps never shrink, and the one at two minutes is 1.5 s, then 80 tries are gon
 | **The last nine tries are dials** | TCP repeats a SYN after 1, 3, 7 and 15 s, so the longest wait in minutes 2 to 5 falls from 20 s to 8. That adds about 35 small packets, and saves eight of 1,200 bytes. |
 | **A try that never leaves the machine is free** | An appliance whose own cable, radio or modem is down has no route, and the system says so at once. It then looks four times a second, for an outage of any length. |
 
+With these changes, a tenth of `partition-storm` ran three times on a busy machine: 1,200 of 6,000 in doubt, at 2,000/s, with a cut of 24 s. Verdicts came 1.45, 1.46 and 1.47 s after the heal at p99, and the others' worst second had 39, 34 and 38 ms.
+So where the load has room, the gap between tries is all that is left. It has not been run again at full size.
+
 We took a client's link down in a network namespace, while a `get` waited. Each figure is one run, on a busy machine.
 
 | The link was down for | 3 s | 20 s | 150 s | 200 s |

@@ -125,3 +125,43 @@ The rehearsals collapsed, which led to [a change of the clients' timers](a-crowd
 | 1 | The set-up was too slow for its two minutes, at 700 appliances a second for each host. With 96 nodes and 73 machines a host's tunnel was full at 72,000 to 89,000 packets a second. On one host, 27,000 were the clients', 19,000 the anchors', and 37,000 went between nodes. |
 | 2 | No ticket key was made, and the connected watchers then took the cluster down. [Both are fixed.](a-crowd-on-a-full-network.md#at-full-size) |
 | 3 | The tunnels were still delivering the second try's packets, minutes later. |
+
+The fourth try collapsed in the return. The question for a fifth: is that the 96 processes' doing, or do twelve nodes, one on each host, fare no better? They have files for no watches, so it has none.
+
+## Where the time went
+
+Both runs are of `922ec2a2`, with counters added to the clients, at an MTU of 1,500. The appliances were at their leaders before the outage. Each run had new machines, and each figure is one run.
+
+| | Twelve nodes, no watches, 2,000 commits/s | 96 nodes, with watches, 200 commits/s |
+|---|---|---|
+| **Time for 99% of the heads and verdicts** | **10.2 s** | **Never.** We stopped after 80 s, with 27% back. |
+| The limit | 3.5 s | 8 s, and about 35 s more for the watches |
+| How that is counted | A host has 112,500 appliances, and passes about 100,000 packets a second. Each needs 1.2 calls, and a third need a probe: 3.1 packets. The nodes' processors would need about 1 s. | Each needs 3.2 calls, so 7.1 packets. A watch's connection takes about 30. |
+| Programs ran: half, 90%, the last | 1.0, 3.1, 8.8 s | 1.2, 4.5, 17.4 s |
+| Pending verdicts | 3.7, 6.6, 16.4 s | Most got none. |
+| Heads, with every verdict | 3.9, 6.8, 16.6 s | Of the 27%: 4.7, 9.6, 26.3 s |
+| Watches' connections | | Of 16%: 20, 44, 82 s |
+| The eight hosts, in the first 8 or 10 s: nodes and anchors | 30 to 40% | 48 to 53% |
+| Sending: the kernel and the tunnel | 18 to 28% | 26 to 30% |
+| Waiting for the disk | 1 to 4% | 0 to 2% |
+| Idle, while the tunnel's one thread was full on the host that we read | 30 to 43% | 14 to 23% |
+| Stolen | Under 1%, but 15% on one host | 0.6 to 2.9% |
+| A host's packets a second, and TCP's retransmissions | 56,000 to 127,000; at most 281 | 88,000 to 121,000; 2,000 to 2,900, and later 14,000 |
+| The fleet's 240 cores: busy, and stolen on average and at most | 77%; 6%, 16% | 87%; 9%, 24% |
+| Datagrams that an appliance sent | 2.8 | 31 |
+| `status`, with a limit of 10 s | Six answers, from every live node, within 6.4 s | Seven, at the limit, from as few as 8 nodes |
+| The check | The audit read all 1,375,685 versions, and found no violation. | No wrong answer, but no audit. 110,146 calls or IDs were left without an end. |
+
+**The run with twelve nodes meets the goal, at three times the limit.** Its report still failed, since a node held 1,152 MiB, where the drill allows 1,024.
+The load itself needs 5.7 s of its cores, so real appliances would come faster. Three appliances in four probed their node, which only waited in the same queue. Those probes and the copies after them were over half of all datagrams.
+The last 1% were more often in doubt (36%, against 20% of all), had more often tried another node (40%, 26%), and a quarter of them were in one shard of twelve. We did not trace that shard to the host with the stolen time.
+
+**With watches, the first 4 s brought more than the tunnels could pass.** They drop little, and queue for many seconds. From the 40th second on, most replies that an appliance got were for a socket or a call that it had given up.
+A client learns of congestion only from an answer that it still expects, so most never did. They probed as if they were cut off, 0.2 times a second each, and TCP repeated their dials. We think that this alone kept the queues full.
+The second column differs in two ways at once, so it does not say whether twelve nodes with enough files would carry the watches.
+
+### What stands in the way
+
+- **A late reply must count.** An authentic one with a forgotten tag is thrown away, since it may be a replay. It could still be taken as a sign of congestion, and a probe's socket could stay open for longer. The longest gap of 7 s may need to grow too.
+- **The first seconds should have fewer packets.** A watch's first read repeats the application's, and its time to connect could come with that read. A client that has just started could wait longer than 200 ms before it probes.
+- **The farm.** Its tunnel passes far fewer packets than a server's own card would, and its limit on files forces 96 nodes, whose links to each other share nothing.

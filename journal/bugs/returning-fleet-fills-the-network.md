@@ -14,7 +14,8 @@ We think that the waiting clients' pings and retries then keep the network full,
 
 A fleet with tickets needs far fewer packets, and [came back with none dropped](../storms-by-datagram.md#a-network-that-is-short-of-packets) where TLS lost tens of thousands. Priority for the servers' packets made it worse.
 A larger fleet with tickets did the same, and [now backs off](../a-crowd-on-a-full-network.md). In a harsh model its shards still lost their leaders for 13 s.
-The bug remains in full for clients without UDP or tickets, which is what the test has.
+**That is not enough where the network's queues hold many seconds.** [900,000 appliances with watches](../return-of-a-million.md#where-the-time-went), on hosts that passed 100,000 packets a second, had not recovered after 80 s.
+The bug also remains in full for clients without UDP or tickets, which is what the test has.
 
 **Test.** `scenario.TestAReturningFleetThatFillsTheNetworkCostsNoShardItsLeader` is expected to fail, and did with each of 16 seeds. It ends at the first loss of the leader.
 Its network has no congestion control, and charges nothing for a packet that is sent again. So it shows how the trouble starts, and not how long it would last.
