@@ -274,8 +274,8 @@ type (
 const (
 	// RolloutCommitted means that the rollout has committed there.
 	RolloutCommitted = fleet.Committed
-	// RolloutUncompared is what an operator gets in place of RolloutCommitted. The ID has committed the planned version there,
-	// but an operator can't tell whether that has the rollout's contents.
+	// RolloutUncompared means that the ID has committed the planned version there, whose contents can't be compared with the rollout's:
+	// they are dropped or damaged, or the caller is an operator.
 	RolloutUncompared = fleet.Uncompared
 	// RolloutPending means that a run would commit there.
 	RolloutPending = fleet.Pending

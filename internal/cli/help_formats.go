@@ -22,7 +22,7 @@ A line of --diff has object, any creates and approval, and either diff or same_a
 	ShowFormat = `
 
 An object may also be reused (the ID belongs to other contents), too_old (to tell) or unknown (no answer: exit code 4).
-An operator gets uncompared in place of committed: the ID has committed there, but perhaps with other contents.
+Uncompared means that the ID has committed there, perhaps with other contents: they are gone, or the profile is an operator's.
 
 With --json, a line of --list has object, state, report, and any version, report_object, error, rolled_back and silence.
 A silence is unconfirmed, after_applying, after_hold or after_scheduling (it then lost contact), maybe_off (the nodes can't vouch that it

@@ -18,7 +18,7 @@ An operator has neither contents nor their digests. The code took contents that 
 
 ## Fix
 
-An operator gets the state `uncompared` wherever the ID has committed on the planned head, and never `committed`. The appliances' reports are still counted, since they speak of that version, whatever it holds. Of a plan's marks, a node lets an operator set only the abort's.
+An operator gets the state `uncompared` wherever the ID has committed on the planned head, and never `committed`. The appliances' reports are still counted, since they speak of that version, whatever it holds. An admin gets it where the contents are dropped or damaged, for which release 0.5 said `committed` too. Of a plan's marks, a node lets an operator set only the abort's.
 
 | Rejected | Why |
 |---|---|
@@ -29,4 +29,4 @@ An operator's count of a revert covers every `uncompared` object, so it may have
 
 ## Test
 
-`scenario.TestAnOperatorIsNotToldThatOtherContentsAreTheRollouts` and `scenario.TestAnOperatorCanMarkARolloutOnlyAsAborted`.
+`scenario.TestAnOperatorIsNotToldThatOtherContentsAreTheRollouts`, `scenario.TestDroppedContentsAreNotTakenForTheRollouts` and `scenario.TestAnOperatorCanMarkARolloutOnlyAsAborted`.

@@ -225,7 +225,7 @@ func (r *reportFlags) run(idText string, call func(*cli.Invocation, ledgerlock.R
 			cli.Note(r.cmd, "the rollout has lost its plan, or never had one, so no new run will commit to the pending objects, and some may have changed since it began")
 		}
 		if counts[ledgerlock.RolloutUncompared] > 0 {
-			cli.Note(r.cmd, "uncompared: the ID has committed there, but an operator can't tell whether with the rollout's contents")
+			cli.Note(r.cmd, "uncompared: the ID has committed there, but perhaps with other contents than the rollout's. Those are gone, or this is an operator's profile")
 		}
 		if report.Unstored {
 			cli.Note(r.cmd, "the cluster could not store a plan for this revert, so rollouts list lacks it, and a command about it needs --prefix")
@@ -295,8 +295,10 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 	summary := map[string]any{"id": id, "prefix": report.Prefix, "aborted": report.Aborted, "no_plan": report.NoPlan, "objects": objects}
 	var parts []string
 	states := r.states
-	if counts[ledgerlock.RolloutUncompared] > 0 { // Nothing is then known of how many have committed.
-		states = append([]ledgerlock.RolloutState{ledgerlock.RolloutUncompared}, states[1:]...)
+	if counts[ledgerlock.RolloutUncompared] > 0 {
+		if states = append(slices.Clone(states), ledgerlock.RolloutUncompared); counts[states[0]] == 0 { // Nothing is known of how many have committed.
+			states = slices.Concat(states[len(states)-1:], states[1:len(states)-1])
+		}
 	}
 	for i, state := range states {
 		if summary[string(state)] = counts[state]; i < 4 || counts[state] > 0 { // The states after the fourth are rare.

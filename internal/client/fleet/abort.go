@@ -36,7 +36,7 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 		return Report{}, err
 	}
 	report := Report{Prefix: p.under, Aborted: p.partial == nil, NoPlan: p.old != nil}
-	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Resolve, q.ticker("closing", p.count), f.collect(q, &report))
+	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Resolve, q.ticker("closing", p.count), q.collect(&report))
 	if err == nil && p.under == p.prefix {
 		f.deleteUnnamedPages(ctx, p.plan)
 	}

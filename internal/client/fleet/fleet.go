@@ -149,7 +149,7 @@ const (
 	Dropped   State = "dropped"
 	Damaged   State = "damaged"
 	Lost      State = "lost"
-	// Uncompared takes the place of Committed in all that an operator is told.
+	// Uncompared takes the place of Committed in all that an operator is told, and where the contents are dropped or damaged.
 	Uncompared State = "uncompared"
 )
 

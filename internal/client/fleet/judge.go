@@ -41,6 +41,8 @@ type Status struct {
 	deleted bool          // The object was deleted when the reports were counted.
 	trial   time.Duration // This is the longest trial that any of its agents has under way.
 	weight  weight        // This is the highest among its agents.
+
+	uncompared bool // The ID has committed the planned version, whose contents could not be compared with the plan's.
 }
 
 // outside is the state of an object that had to be asked, but that the rollout is not meant for. No report has it.
@@ -141,12 +143,13 @@ func (j *judge) status(ctx context.Context, e entry, how idCall, s *sweep) Statu
 	case err != nil:
 		return Status{Object: e.Object, State: Unknown, Cause: err}
 	case a.State == Committed:
-		if own, err := j.isOwn(ctx, e, a, s); err != nil {
+		own, err := j.isOwn(ctx, e, a, s)
+		if gone := isGone(err); own || gone {
+			return Status{Object: e.Object, State: Committed, Version: a.Version, hash: a.Hash, head: a.Head, uncompared: gone || j.isOperator()}
+		} else if err != nil {
 			return Status{Object: e.Object, State: Unknown, Cause: err}
-		} else if !own {
-			return Status{Object: e.Object, State: Reused}
 		}
-		return Status{Object: e.Object, State: Committed, Version: a.Version, hash: a.Hash, head: a.Head}
+		return Status{Object: e.Object, State: Reused}
 	case j.plan.old != nil && !j.plan.old.aimsAt(e.Object):
 		return Status{Object: e.Object, State: outside}
 	case j.undone != nil: // A revert starts from the version that it undoes.
@@ -168,6 +171,7 @@ func (j *judge) status(ctx context.Context, e entry, how idCall, s *sweep) Statu
 }
 
 // isOwn reports whether a commit with the ID is the planned one, since any writer of an object may use the ID there.
+// It fails if the cluster no longer has what it would compare.
 func (j *judge) isOwn(ctx context.Context, e entry, a Answer, s *sweep) (bool, error) {
 	switch p := j.plan; {
 	case j.isKnown != nil && j.isKnown(e.Object, a.Hash):
@@ -202,7 +206,7 @@ func (j *judge) isRecorded(ctx context.Context, object string, a Answer, s *swee
 	return own, err
 }
 
-// hasDigest reports whether a commit's contents have a digest, as far as the cluster still has them.
+// hasDigest reports whether a commit's contents have a digest.
 func (j *judge) hasDigest(ctx context.Context, object string, a Answer, digest proof.Hash, s *sweep) (bool, error) {
 	if shared := j.shared.Load(); shared != nil && shared.digest == digest {
 		return a.Verdict.Matches(shared.contents), nil
@@ -214,9 +218,6 @@ func (j *judge) hasDigest(ctx context.Context, object string, a Answer, digest p
 		return true, nil
 	}
 	contents, err := j.Client.Read(ctx, object, a.Version)
-	if isGone(err) {
-		return true, nil
-	}
 	own := err == nil && sha256.Sum256(contents) == digest
 	if own && digest == j.plan.Change.Digest || own && j.plan.old != nil {
 		j.shared.Store(&sharedContents{digest, bytes.Clone(contents)})
@@ -227,14 +228,14 @@ func (j *judge) hasDigest(ctx context.Context, object string, a Answer, digest p
 	return own, err
 }
 
-// isRevertOf reports whether a commit follows a version of a rollout, and repeats the one before that, as far as the cluster still has them.
+// isRevertOf reports whether a commit follows a version of a rollout, and repeats the one before that.
 func (j *judge) isRevertOf(ctx context.Context, undone proof.ID, object string, a Answer, s *sweep) (bool, error) {
 	if a.Version <= 2 {
 		return false, nil
 	}
 	replaced, err := j.Client.Receipt(ctx, object, a.Version-1)
 	if err != nil || replaced.ID != undone {
-		return isGone(err), unlessGone(err)
+		return false, err
 	}
 	if j.isOperator() {
 		return true, nil
@@ -243,7 +244,7 @@ func (j *judge) isRevertOf(ctx context.Context, undone proof.ID, object string, 
 	if s.holds(earlier); errors.Is(err, ErrDeleted) {
 		return a.Deletes, nil
 	}
-	return isGone(err) || err == nil && a.Verdict.Matches(earlier), unlessGone(err)
+	return err == nil && a.Verdict.Matches(earlier), err
 }
 
 // isGone reports whether an error says that no replica has a version's contents any more.

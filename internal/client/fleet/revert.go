@@ -189,7 +189,7 @@ func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) er
 			steps = append(steps, at)
 		}
 	}
-	entries, collect := filter(r.undone.entries, func(entry) bool { place++; return r.chosen[place] }), r.collect(r.Query, report)
+	entries, collect := filter(r.undone.entries, func(entry) bool { place++; return r.chosen[place] }), r.collect(report)
 	each := func(s Status) {
 		if s.State == borrowed {
 			report.Others = append(report.Others, s.Object)

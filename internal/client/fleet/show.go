@@ -66,10 +66,10 @@ func (q Query) ticker(stage string, total int) func(done int) {
 }
 
 // collect returns the function that gives a state to the caller, or adds it to the report.
-func (f Fleet) collect(q Query, report *Report) func(Status) {
+func (q Query) collect(report *Report) func(Status) {
 	return func(s Status) {
-		if s.State == Committed && f.isOperator() { // Any writer of the object may have used the ID, for other contents.
-			s.State = Uncompared
+		if s.State == Committed && s.uncompared { // Any writer of the object may have used the ID, for other contents.
+			s.State, s.uncompared = Uncompared, false
 		}
 		switch {
 		case s.State == outside:
@@ -196,7 +196,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	log, hasListed := f.newWaveLog(p.plan), false
 	var held []Status // These wait for their reports, and for a sign that a rollout without a record has begun.
 	var unread error
-	each, asked, began := f.collect(q, &report), 0, p.old == nil || len(p.old.records) > 0
+	each, asked, began := q.collect(&report), 0, p.old == nil || len(p.old.records) > 0
 	release := func() {
 		var commits []commit
 		for _, s := range held {
@@ -220,7 +220,9 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 		}
 		for i := 0; i < len(held) && unread == nil; i++ {
 			if held[i].State == Committed {
+				uncompared := held[i].uncompared
 				held[i] = t.statusOf(listed, held[i].commit())
+				held[i].uncompared = uncompared
 			}
 			each(held[i])
 		}

@@ -88,6 +88,32 @@ func TestRevertLeavesAnObjectWhoseEarlierContentsWereDropped(t *testing.T) {
 	must.Equal(t, string(get(k, func(ctx context.Context) (ledgerlock.Value, error) { return k.Get(ctx, plan.Objects[0]) }).Contents), "config")
 }
 
+func TestDroppedContentsAreNotTakenForTheRollouts(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) {
+		retaining(m)
+		m.Settings.HistoryRetentionMs, m.Settings.ContentsRetentionMs = 0, time.Second.Milliseconds()
+	})
+	plan, k := c.rolloutPlan(1), c.newClient()
+	plan.PlanOnly = true
+	must.Get(k.rollout(plan).wait())
+	must.Do(committed(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
+		return k.Put(ctx, plan.Objects[0], []byte("other"), ledgerlock.WithID(plan.ID))
+	}).wait()))
+	show := func() string {
+		return states(get(k, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+			return k.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: plan.ID})
+		}))
+	}
+	must.Equal(t, show(), "reused")
+	k.putTo(plan.Objects[0], "later")
+	must.Equal(t, c.eventually(func() bool {
+		k.putTo(object+"-busy", strings.Repeat("x", 4<<10)) // contents are dropped after a checkpoint
+		_, err := begin(k, func(ctx context.Context) (ledgerlock.Value, error) { return k.GetVersion(ctx, plan.Objects[0], 1) }).wait()
+		return err != nil
+	}), true)
+	must.Equal(t, show(), "uncompared")
+}
+
 func TestRevertOfARolloutThatIsOlderThanTheHistoryRetention(t *testing.T) {
 	c := newCluster(t, retaining)
 	plan, k := c.rolloutPlan(2), c.newClient()
