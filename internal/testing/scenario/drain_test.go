@@ -102,3 +102,14 @@ func TestAPlannedStopCostsNoCall100ms(t *testing.T) {
 		must.Equal(t, c.a.process.Alive(), false)
 	})
 }
+
+// These clients call so seldom that many have yet to hear of the stop when the node has given its shards away.
+func TestAStoppingNodeServesQuietClientsUntilTheyHaveHeard(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T) {
+		c := newSpreadCluster(t)
+		l := c.startTimedLoad(40, 100*time.Millisecond)
+		c.a.process.Stop()
+		must.Equal(t, tookOver(100*time.Millisecond, l.worstOver(time.Second)), nil)
+		must.Equal(t, c.a.process.Alive(), false)
+	})
+}
