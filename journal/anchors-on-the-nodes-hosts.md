@@ -52,4 +52,6 @@ So a commit waits only for the near site. Without that it takes the distant roun
 
 No answer was wrong or unknown, and the slowest took 0.43 s. Only the second in which the host's leaders died was over 50 ms.
 
+With datagrams, three runs of 14 s had a p50 of 4.7 to 4.9 ms, and a p99 of 17 to 19. The second of the host's death still had 291, 228 and 297 ms, and no other had over 27. The host was healthy again after 3.1 to 3.6 s.
+
 The first try gave the hosts addresses outside loopback, and never finished. The likely cause is that all 60,000 clients then share one address's 28,000 ports.

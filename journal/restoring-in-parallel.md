@@ -56,9 +56,10 @@ The second row was a wrong guess: on shared cores, fetching gains little time. E
 |---|---|---|---|---|---|---|
 | 1.5 GB, on one disk | `--fetch` | 7.9, 7.7, 7.2 | 190 to 209 | 1.04 to 1.05 | 65 to 75 | 1,358 to 1,384 |
 | The same, in turns with that | Folders that carry the data | 8.3, 7.9, 7.8 | 181 to 192 | 1.77 to 1.80 | 45 to 58, without the command | 922 to 1,029 |
+| 14.5 GB, on one disk | `--fetch` | 81.6 | 177 | 0.96 | 601 | 1,616 |
 | 14.9 GB, on tmpfs | `--fetch` | 28.4, 27.5, 25.4 | 525 to 587 | 1.00 to 1.01 | 506 to 548 | 1,591 to 1,637 |
 
-On one machine no folder is copied, so at the small size fetching saves disk, and hardly any time. At the large size the processors allow no less than 17 s, and the fetching took 22 to 25.
+On one machine no folder is copied, so at the small size fetching saves disk, and hardly any time. On tmpfs the processors allow no less than 17 s for the large size, and the fetching took 22 to 25. On the disk, which all three nodes shared with the source, it took 78 s to write 50 GB. That ran only once, for lack of time.
 **A node's memory was then up to 1.6 GiB, which is above the manual's 1.5.** Go's collector has its default there, where a serving node sets it by its heap.
 
 ## Checks
