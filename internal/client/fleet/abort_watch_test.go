@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -44,7 +45,7 @@ func (f *abortableFleet) Resolve(ctx context.Context, object string, id proof.ID
 	if _, decided := f.receipts[object]; !decided {
 		f.receipts[object] = Answer{State: Closed}
 	}
-	if proof.IsRolloutRecord(object) {
+	if proof.IsRolloutRecord(object) && !strings.HasSuffix(object, string(PhaseFinished)) { // The run sets that mark itself, after its last commit.
 		f.verdictsBefore = len(f.receipts)
 	}
 	f.mu.Unlock()
@@ -67,7 +68,10 @@ func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 				c.entered[keyOfName(siteName(i))] = true
 			}
 			f := Fleet{Client: c, Runtime: host.Real, Identity: pki.Identity{Role: pki.Admin}}
+			var aborting sync.Mutex // Without it the run could nearly end before the abort, which would then prove nothing.
 			c.beforeCommit = func(object string) {
+				aborting.Lock()
+				defer aborting.Unlock()
 				if object == siteName(100) {
 					c.lostSuffix.Store(&test.lost)
 					c.mu.Lock()
