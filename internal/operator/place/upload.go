@@ -12,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -145,7 +146,7 @@ func (u *upload) sendPart() (err error) {
 	u.parts = append(u.parts, part)
 	u.sending.Go(func() error {
 		defer u.uploads.Release(1)
-		sent, err := u.client.PutObjectPart(u.ctx, u.name, u.key(), u.id, part.PartNumber, bytes.NewReader(data), int64(len(data)),
+		sent, err := u.client.PutObjectPart(u.ctx, u.name, u.key(), u.id, part.PartNumber, newBody(data), int64(len(data)),
 			minio.PutObjectPartOptions{Md5Base64: contentMD5(data), DisableContentSha256: true})
 		if part.ETag = sent.ETag; err != nil {
 			u.cancel(err)
@@ -199,7 +200,7 @@ func (u *upload) complete() error {
 	if u.id == "" {
 		options := u.options()
 		options.SetMatchETagExcept("*")
-		_, err := u.client.PutObject(u.ctx, u.name, u.key(), bytes.NewReader(u.pending), int64(len(u.pending)), contentMD5(u.pending), "", options)
+		_, err := u.client.PutObject(u.ctx, u.name, u.key(), newBody(u.pending), int64(len(u.pending)), contentMD5(u.pending), "", options)
 		return err
 	}
 	var unsent error
@@ -228,4 +229,24 @@ func (u *upload) close() {
 		defer cancel()
 		_ = u.client.AbortMultipartUpload(ctx, u.name, u.key(), u.id)
 	}
+}
+
+// body is a request's. The library rewinds it for a retry while net/http may still read it for the try before. Its MD5 refuses a mix.
+type body struct {
+	mu     sync.Mutex
+	reader *bytes.Reader
+}
+
+func newBody(data []byte) *body { return &body{reader: bytes.NewReader(data)} }
+
+func (b *body) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.reader.Read(p)
+}
+
+func (b *body) Seek(offset int64, whence int) (int64, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.reader.Seek(offset, whence)
 }

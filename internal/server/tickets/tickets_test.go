@@ -141,7 +141,7 @@ func TestNoKeyIsMadeBeforeTheUpgradeIsFinished(t *testing.T) {
 		must.Equal(t, r.ask(appliance), nil)
 		wrapped := must.Get(r.RootKeys.Current().NewTicketKey(control.Root(r.state.Keyring)))
 		before := must.Get(r.state.MarshalVT())
-		r.apply(&pb.ControlCall{TicketKeys: &pb.TicketKeyChange{Add: &pb.TicketKey{Id: 1, Wrapped: wrapped}}})
+		r.apply(&pb.ControlCall{TicketKeys: &pb.TicketKeyChange{Version: control.TicketKeysVersion(r.state.Map, r.state.Keyring), Add: &pb.TicketKey{Id: 1, Wrapped: wrapped}}})
 		must.Equal(t, bytes.Equal(must.Get(r.state.MarshalVT()), before), true)
 	})
 }
