@@ -113,12 +113,13 @@ func (s *sim) resend(as pki.Identity, frames []recording) bool {
 // checkBoots checks that an anchor takes no request that was meant for an earlier boot.
 func (s *sim) checkBoots(conn *transport.Conn, frames []recording) {
 	hello, err := conn.ReceiveHello()
-	for _, r := range frames {
+	for err == nil && len(frames) > 0 {
 		reply := new(pb.AnchorReply)
-		if err != nil || conn.Receive(reply, transport.MaxFrame) != nil || decode[pb.AnchorRequest](s, r.frame).Listen { // Relays may follow.
-			return
+		if err = conn.Receive(reply, transport.MaxFrame); err != nil || reply.Relayed != nil { // A turn's relays go ahead of its replies.
+			continue
 		}
-		if decode[pb.AnchorRequest](s, r.frame).Boot != hello.Boot && reply.Status == pb.AnchorReply_OK {
+		r, request := frames[0], decode[pb.AnchorRequest](s, frames[0].frame)
+		if frames = frames[1:]; !request.Listen && request.Boot != hello.Boot && reply.Status == pb.AnchorReply_OK {
 			s.failf("%s took a request that was meant for another boot", r.to.Name)
 		}
 	}
