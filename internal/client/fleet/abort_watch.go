@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,6 @@ const (
 	lookLasts      = time.Second
 	// lookEvery is how often a run looks between two commits, so that few have to wait.
 	lookEvery = 100 * time.Millisecond
-	// lookPoll is how often a commit that waits for a look sees whether that has ended.
-	lookPoll = 2 * time.Millisecond
 )
 
 // errAborted interrupts the work of a run that has just found the mark.
@@ -54,8 +53,9 @@ type abortWatch struct {
 	aborted atomic.Bool
 
 	mu      sync.Mutex
-	parts   []string // These prefixes have been aborted by themselves.
-	looking bool     // One goroutine looks, and the others wait for it.
+	parts   []string      // These prefixes have been aborted by themselves.
+	looking bool          // One goroutine looks, and the others wait for it.
+	waiting []host.Signal // These are notified when that look has ended.
 	// left counts the commits that may start before the next look at all the marks. The plan's own is due again at until.
 	left  int
 	until time.Duration
@@ -84,13 +84,17 @@ func (w *abortWatch) admit(ctx context.Context, object string) error {
 			w.mu.Unlock()
 			return nil
 		}
+		looked := w.Runtime.NewSignal()
+		if busy {
+			w.waiting = append(w.waiting, looked)
+		}
 		w.looking = true
 		w.mu.Unlock()
 		if !busy {
 			if err := w.renew(ctx, object, left == 0); err != nil {
 				return err
 			}
-		} else if !host.Sleep(ctx, w.Runtime, lookPoll) {
+		} else if !looked.Wait(ctx, host.Forever) {
 			return context.Cause(ctx)
 		}
 	}
@@ -110,20 +114,40 @@ func (w *abortWatch) lookAhead(ctx context.Context) {
 
 // renew looks for the plan's mark, and perhaps for those of the parts that have an object, and then lets more commits start.
 func (w *abortWatch) renew(ctx context.Context, object string, withParts bool) error {
-	err := w.look(ctx)
-	if err == nil && withParts {
-		err = w.lookForParts(ctx, object)
+	var err error
+	if withParts {
+		err = w.sideBySide(ctx, w.look, func(ctx context.Context) error { return w.lookForParts(ctx, object) })
+	} else {
+		err = w.look(ctx)
 	}
 	now := w.Runtime.Elapsed()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.looking = false; err != nil {
+	for _, looked := range w.waiting {
+		looked.Notify()
+	}
+	if w.looking, w.waiting = false, nil; err != nil {
 		return err
 	}
 	if w.until = now + lookLasts; withParts {
 		w.left = commitsPerLook
 	}
 	return nil
+}
+
+// sideBySide has the result of doing first and then, unless that fails, second. A run's commits wait for a look, so each round trip counts.
+func (w *abortWatch) sideBySide(ctx context.Context, first, second func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var secondErr error
+	other := host.NewGroup(w.Runtime)
+	other.Go(func() { secondErr = second(ctx) })
+	err := first(ctx)
+	if err != nil {
+		cancel()
+	}
+	other.Wait()
+	return cmp.Or(err, secondErr)
 }
 
 // lookForParts asks about every prefix of an object's name that is narrower than the plan's.
@@ -158,15 +182,23 @@ func (w *abortWatch) look(ctx context.Context) error {
 }
 
 func (w *abortWatch) isMarked(ctx context.Context) (bool, error) {
-	root := proof.PlanRoot(w.plan.id)
 	if w.plan.name == "" { // A revert may run without a stored plan. Its abort closes the ID on the root.
-		return w.hasMark(ctx, root, w.plan.id)
+		return w.hasMark(ctx, proof.PlanRoot(w.plan.id), w.plan.id)
 	}
-	_, err := call(ctx, w.Fleet, func(ctx context.Context) ([]byte, error) { return w.Client.Read(ctx, root, 1) })
+	var marked bool
+	err := w.sideBySide(ctx, w.checkRoot, func(ctx context.Context) (err error) {
+		marked, err = w.askAbortMark(ctx, w.Client.Lookup, w.plan.name, w.plan.id)
+		return err
+	})
+	return marked && err == nil, err
+}
+
+func (w *abortWatch) checkRoot(ctx context.Context) error {
+	_, err := call(ctx, w.Fleet, func(ctx context.Context) ([]byte, error) { return w.Client.Read(ctx, proof.PlanRoot(w.plan.id), 1) })
 	if errors.Is(err, ErrNotFound) || isGone(err) {
-		return false, &brokenPlan{cause: err}
+		return &brokenPlan{cause: err}
 	} else if fatal(err) != nil {
-		return false, fmt.Errorf("the rollout's plan: %w", err)
+		return fmt.Errorf("the rollout's plan: %w", err)
 	}
-	return w.askAbortMark(ctx, w.Client.Lookup, w.plan.name, w.plan.id)
+	return nil
 }

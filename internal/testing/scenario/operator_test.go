@@ -154,6 +154,7 @@ func TestNoReplyToAnOperatorHasASecret(t *testing.T) {
 
 func TestAnOperatorAbortsARolloutUntilItIsRevoked(t *testing.T) {
 	f := newFleetRig(t, rollouts.Applies, rollouts.Fails, rollouts.Applies)
+	f.plan.Waves = []ledgerlock.RolloutWave{{Objects: 1}, {Objects: 2}, {Percent: 100}} // A failure stops a run at once, without the rest of its wave's reports.
 	olga := f.onCall()
 	f.runs(ledgerlock.StoppedFailed, "applied failed pending")
 	report := get(olga, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
