@@ -132,3 +132,74 @@ Half of a share of under two cores now counts as that core. A crowded node, with
 ## Beside release 0.5, on 4, 8 and 16 nodes
 
 **The question:** with all of this, do more nodes serve more commits within 50 ms, is no figure worse than 0.5's on the same machines, and how far is each from the bare chain? The goals name those three sizes, so it takes 16 nodes.
+
+The same 33 machines ran `5d90f1d3`, release 0.5 and that build again, with 8, 16 and then 4 nodes of 4 cores. Five anchors had 2 cores, and 12 machines ran the fleet of 60,000. The MTU was 60,000, and a round trip took about 3 ms.
+Each figure is one step of 5 to 15 s. No answer or head was wrong. Cells are p50 / p99 in ms, with the bare chain's in brackets.
+The high rate is 33,000, 65,000 or 110,000/s, which is about half of saturation, or 60% with 8 nodes. It counts from its seventh second. The first six were mostly worse, for the chain too.
+
+| Nodes | Build | 200/s, p50 | 20,000/s | The high rate | Saturated | Time stolen from each node at 20,000/s, in % | And at the high rate |
+|--:|---|--:|--:|--:|--:|---|---|
+| 4 | This | 12.2 | 17.3 / 51 (11.1 / 23) | 20.4 / 62 (10.5 / 23) | 66,000 | 2 1 1 7 | 0 1 0 3 |
+| | 0.5 | 17.4 | 38.4 / 289 (15.3 / 128) | 91.6 / 881 (24.9 / 311) | 41,000 | 1 7 0 43 | 1 23 1 37 |
+| | This, with 11 of the 12 parts of the load | 10.9 | 20.5 / 180 (12.7 / 97) | 38.9 / 201 (17.4 / 84) | 45,000 | 2 24 0 19 | 2 25 1 31 |
+| 8 | This | 13.3 | 14.3 / 48 (10.2 / 21) | 28.3 / 131 (12.5 / 36) | 106,000 | 1 2 1 3 6 0 0 1 | 2 2 1 5 5 0 0 4 |
+| | 0.5 | 15.4 | 23.4 / 104 (10.3 / 46) | 48.1 / 142 (18.1 / 66) | 105,000 | 1 1 0 4 26 0 1 1 | 1 1 0 25 20 0 0 2 |
+| | This | 11.3 | 14.1 / 41 (10.4 / 31) | 29.4 / 178 (12.6 / 28) | 110,000 | 2 0 1 6 2 0 18 0 | 2 1 0 6 1 0 17 1 |
+| 16 | This | 13.7 | 17.7 / 43 (10.9 / 27) | 26.5 / 83 (13.8 / 36) | 227,000 | 37, 21, 16, 13, 7; the rest up to 4 | 32, 19, 16, 13, 10; up to 5 |
+| | 0.5 | 16.8 | 25.6 / 76 (10.3 / 33) | 38.7 / 108 (14.8 / 49) | 222,000 | 38, 33, 18, 9; up to 4 | 23, 21, 14, 6; up to 2 |
+| | This | 12.7 | 15.7 / 33 (9.4 / 20) | 21.9 / 69 (11.2 / 32) | 265,000 | 16, 13, 8; up to 4 | 18, 12; up to 5 |
+
+In every run, the worst of the load's machines lost 16 to 38%, and the worst anchor up to 15%. With 8 nodes, saturation was measured while the node that had had the busy loops was on probation.
+
+| 8 nodes at 30,000/s | This build | 0.5 | This build again |
+|---|--:|--:|--:|
+| Calm | 17.2 / 49 (11.0 / 22) | 27.8 / 132 (12.1 / 64) | 14.1 / 31 (9.8 / 18) |
+| Four busy loops on a node, from 2 s on | 18.9 / 51 (11.9 / 28) | 31.4 / 116 (12.4 / 69) | 16.1 / 37 (10.7 / 25) |
+| Its seconds with p99 over 50 ms | 3 of 10 | All | None |
+| Two loops on an anchor, from 2 s on | 17.3 / 39 (11.4 / 20) | 29.2 / 96 (11.8 / 57) | 15.9 / 45 (10.8 / 35) |
+
+A node lost 25 to 44% of its time throughout 0.5's column, so that is no fair comparison.
+
+| Goal | Outcome |
+|---|---|
+| At 20,000/s, p50 within 1.25 times the idle cluster's | With 8 nodes 1.08 and 1.25, with 16 nodes 1.29 and 1.24, and with 4 nodes 1.42 and 1.88. **Missed** in three runs of six. 0.5 had 1.52, 1.52 and 2.2. |
+| p99 within 30 ms there | **Missed:** 33 to 51 ms, and 180 in the worst run. The bare chain had 20 to 31, and 97. |
+| p99 under 50 ms at half of saturation | **Missed:** 62 to 201 ms. The chain had 23 to 84. |
+| The idle p50 and the saturation are no worse than 0.5's | Met in each run, though 0.5 mostly met worse hosts |
+| Beside a slow node or anchor, p99 under 50 ms and within 1.5 times the calm run's | The ratio was met in all four. The 50 ms was missed in one, by 1 ms, and in some single seconds of three. |
+| The same, with half of the load on one node's two shards | **Missed.** p99 was 410 ms beside the chain's 67, while an anchor lost 42% of its time, and the hot shards went round three nodes that each found themselves slow. A repeat did not finish its set-up in time. Before the warier forecast it was 90 to 99 ms, beside 22 to 33. |
+
+One more run paused, killed and stopped one of four nodes at 45,000/s. A node lost half of its time to its host, so the cluster was overloaded before the first fault, and the run says nothing about failover. Its slowest call took 9 s, and no answer was wrong.
+
+### Where the time goes
+
+This is the second run with 16 nodes. The limit is the bare chain, at the same moment. It goes from a follower's anchors back to that follower, so it has one hop more than a commit with relays. Times are p50 / p90 / p99 in ms.
+
+| Commits/s | 200 | 20,000 | 110,000 | 265,000, saturated |
+|---|--:|--:|--:|--:|
+| **The limit** | 9.7 / 13 / 22 | 9.4 / 13 / 20 | 11.2 / 17 / 32 | 19 / 35 / 58 |
+| **A caller's time** | 12.7 / 20 / 33 | 15.7 / 22 / 33 | 21.9 / 33 / 69 | |
+| Its p50 and p99, in limits | 1.3, 1.5 | 1.7, 1.7 | 2.0, 2.2 | |
+| Of that, inside the node | 7.5 / 20 / 32 | 12 / 18 / 25 | 15 / 23 / 34 | 49 / 113 / 238 |
+| Of that, until a write is synced and anchored | 4.8 / 13 / 24 | 7.0 / 11 / 23 | 8.3 / 14 / 23 | 12 / 25 / 46 |
+| Of that, the node's sync | 1.2 / 2.1 / 5.0 | 1.2 / 2.5 / 5.8 | 2.5 / 4.9 / 9.5 | 3.1 / 9.5 / 23 |
+| And an anchor's sync | 0.5 / 1.0 / 2.5 | 0.4 / 0.8 / 1.8 | 0.4 / 0.7 / 1.5 | 0.4 / 0.7 / 1.5 |
+| **The nodes' cores:** computing, in the node's own code | 4% | 12% | 15% | 19% |
+| In its system calls | 3% | 8% | 8% | 16% |
+| Sending, in the tunnel | 4% | 9% | 11% | 13% |
+| Busy outside both | 4% | 11% | 21% | 23% |
+| Idle, with a write to the disk under way | 1% | 4% | 5% | 4% |
+| Idle, waiting for calls, a round, a peer or an anchor | 81% | 53% | 37% | 22% |
+| Taken by the host | 2% | 3% | 3% | 4% |
+| **The nodes' p99:** the median node, and the slowest | 24, 34 | 25, 40 | 33, 50 | |
+| The anchors' machines, and the load's, were busy | 35%, 9% | 56%, 34% | 55%, 66% | 48%, 78% |
+
+At 20,000/s the slowest node was the one whose host took most, 16%. At 110,000/s no node's p99 was over 50 ms, so the callers' 69 was made outside them. The load's machines were two thirds busy, and one lost a quarter of its time.
+
+### What stands in the way
+
+- **At 20,000/s, the machines.** Hops and syncs alone have a p99 of 20 to 31 ms, where the goal is 30. A commit takes 1.3 to 2.3 times that, and a quiet client needs one more round trip for its keys.
+- **At half of saturation, not only the machines.** With 8 nodes p99 was 3.6 and 6.4 times the chain's. Leaders moved 36 and 14 times in those runs, and the worst seconds were mostly near a move, or the step's start.
+  A successor with two shards is near its limit there. We have not shown whether fewer moves would do better, since no two runs meet the same hosts. That needs slowness that can be replayed, as `machines.sh` makes it.
+- **A hot shard makes any node look slow,** and so keeps moving. Only a split spreads it.
+- **Five anchors set the rounds of 16 nodes.** At 20,000/s those synced 217 times a second, where 8 nodes synced 427 times, and p50 was 1.6 ms higher. We did not run them with two sets.

@@ -79,3 +79,7 @@ A round trip took about 3 ms there, so **the limit is about 8.3 ms.** Release 0.
 
 - **At 20,000/s the median is within twice the limit.** A write takes 6.1 ms, of which the two syncs and the anchors' round trip are 4.6.
 - **The last are still last because of their machine.** At 75,000/s they were also those of the shards that had left it, and of the nodes that then led two.
+
+## Beside a bare chain of hops and syncs
+
+[The latest table](the-tail.md#where-the-time-goes) has 16 nodes, and a limit that was measured on the same machines at the same time.
