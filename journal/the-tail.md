@@ -149,7 +149,7 @@ The high rate is 33,000, 65,000 or 110,000/s, which is about half of saturation,
 | | 0.5 | 16.8 | 25.6 / 76 (10.3 / 33) | 38.7 / 108 (14.8 / 49) | 222,000 | 38, 33, 18, 9; up to 4 | 23, 21, 14, 6; up to 2 |
 | | This | 12.7 | 15.7 / 33 (9.4 / 20) | 21.9 / 69 (11.2 / 32) | 265,000 | 16, 13, 8; up to 4 | 18, 12; up to 5 |
 
-In every run, the worst of the load's machines lost 16 to 38%, and the worst anchor up to 15%. With 8 nodes, saturation was measured while the node that had had the busy loops was on probation.
+In every run, the worst of the load's machines lost 14 to 38%, and the worst anchor up to 15%. With 8 nodes, saturation was measured while the node that had had the busy loops was on probation.
 
 | 8 nodes at 30,000/s | This build | 0.5 | This build again |
 |---|--:|--:|--:|
@@ -201,5 +201,5 @@ At 20,000/s the slowest node was the one whose host took most, 16%. At 110,000/s
 - **At 20,000/s, the machines.** Hops and syncs alone have a p99 of 20 to 31 ms, where the goal is 30. A commit takes 1.3 to 2.3 times that, and a quiet client needs one more round trip for its keys.
 - **At half of saturation, not only the machines.** With 8 nodes p99 was 3.6 and 6.4 times the chain's. Leaders moved 36 and 14 times in those runs, and the worst seconds were mostly near a move, or the step's start.
   A successor with two shards is near its limit there. We have not shown whether fewer moves would do better, since no two runs meet the same hosts. That needs slowness that can be replayed, as `machines.sh` makes it.
-- **A hot shard makes any node look slow,** and so keeps moving. Only a split spreads it.
-- **Five anchors set the rounds of 16 nodes.** At 20,000/s those synced 217 times a second, where 8 nodes synced 427 times, and p50 was 1.6 ms higher. We did not run them with two sets.
+- **A hot shard may make any node look slow,** and then keeps moving. Only a split spreads it. The warier forecast may have made that worse: the one run with it had worse hosts too, so that is open.
+- **Five anchors seem to set the rounds of 16 nodes.** At 20,000/s those synced 217 times a second, where 8 nodes synced 427 times, and p50 was 1.6 ms higher. We did not run them with two sets.
