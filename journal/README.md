@@ -186,6 +186,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [rollout-neighbours](rollout-neighbours.md): A first wave with a narrow prefix.
 - [audit](audit.md): Auditing with evidence that doesn't come from the receipt.
 - [rollout-plan](rollout-plan.md): A rollout as one stored plan.
+- [looks-for-an-abort](looks-for-an-abort.md): What held up a large rollout, and a lock that did not.
 - [differences](differences.md): Sending an agent only what has changed, and a cheaper report.
 - [going-back](going-back.md): A new version is on trial, and the agent goes back by itself.
 - [last-contact](last-contact.md): Nodes record each agent's last contact, and tell clones from reconnects.

@@ -54,4 +54,4 @@ These are from `go run ./rollouts -labels -objects 1000000`, in benchmarks/, wit
 
 That run was ended at 370 s, about 220 s after the last of these, before the reports had been set up and a rollout in rings had finished. So rings have no figure at a million.
 With 150,000 objects and as many agents, on eight cores of a busy machine, `'ring=0;ring=1;100%'` took 52 s in 319 MB, and `1%,10%,100%` took 55 s in 336 MB. So rings cost nothing that shows.
-But both take about 750 µs of the command's processor time for each object, where [an earlier run](large-waves.md) took 150 to 180. Labels are not the cause: with 40,000 objects, the build from before them took 35 and 37 s of it, and this one 32.
+But both take about 750 µs of the command's processor time for each object, where [an earlier run](large-waves.md) took 150 to 180. Labels are not the cause: with 40,000 objects, the build from before them took 35 and 37 s of it, and this one 32. [Release 0.5 takes as much](looks-for-an-abort.md#waves-have-not-become-dearer-since-05).

@@ -1,0 +1,57 @@
+# What held up a large rollout
+
+## The problem
+
+[An approved `rollout --from`](approvals.md#what-it-costs) of a million objects took 74.7 s, against a goal of 60. And [waves](labels.md#figures) took about 750 µs of the command's processor time for each object, where [an earlier run](large-waves.md) had 150 to 180.
+
+## Waves have not become dearer since 0.5
+
+We had taken that for a regression after the release. Both builds ran `go run ./rollouts -objects 40000 -waves 1%,10%,100%` once, each with its own servers, on eight cores of one busy machine.
+
+| The command's processor time | 0.5 | Now |
+|---|--:|--:|
+| `rollout`, creating | 5.3 s | 4.7 s |
+| `fleet status` | 15.8 s | 14.9 s |
+| `rollout` in waves | 40.3 s | 36.5 s |
+
+The earlier run was on two cores, with a build from before the gate. That looks the ID up on every object of the plan before the first wave and at the end of each, which was 16% of the profile.
+Reading reports and markers was about a quarter, and the collector another. Signatures, which we had suspected, were 3.5%. How much of the gap comes from the number of cores was not measured.
+
+## The looks for an abort
+
+After every 1,024 commits, a run starts no more until it has [looked for an abort](../docs/internals/fleet.md#how-an-abort-stops-a-run). That came after the figures of 0.4, and had two costs:
+
+- A look made three round trips in turn: for the plan's root, its mark, and the marks of its parts.
+- A commit that waited for a look polled every 2 ms. A revert has 2,048 such goroutines, and their timers were a quarter of its profile.
+
+The three now go side by side, and the end of a look wakes those who wait. A run asks the same questions, and keeps the same bounds. The two changes were not timed apart.
+
+These are for `go run ./rollouts -reports=false -brief -objects 80000`, with the builds in turn on 32 quiet cores. The host took 9 core-seconds from the first run after the change, and at most 2 from each other.
+
+| Seconds | Before | After |
+|---|--:|--:|
+| `rollout`, creating | 3.7, 3.4, 3.6 | 3.1, 2.9, 2.8 |
+| `rollout --from` | 5.8, 5.3, 5.3 | 4.9, 5.2, 4.8 |
+| `rollouts revert` | 10.3, 9.0, 8.4 | 4.9, 4.7, 4.5 |
+| The revert's processor time | 50, 48, 47 | 33, 34, 31 |
+| `audit`, which makes no look | 2.2, 2.1, 1.9 | 1.9, 2.0, 1.8 |
+
+Beginning a look before the 1,024 have run out was not built. The next allowance would have to count from that look's start, so it allows 512 commits for each look's time, where waiting allows 1,024 for that and the time to send them.
+
+## A wrong guess: the lock on the heads
+
+On a busy machine, 67 to 75% of the waiting for locks in `rollout --from` and `fleet status` was for the one that finds an object's heads. [A patch](striped-heads.patch) divides it into 32, spares a refresh its second lock, and packs a plan's pages four at a time.
+On 32 quiet cores it gained about as much as the noise, so it was left out. With 2,048 goroutines, such a profile shows where they queue, and the queue moved to the next lock.
+
+| Seconds | Without it | With it |
+|---|--:|--:|
+| `rollout --from` of 150,000 | 9.7, 9.3, 9.3 | 8.1, 8.8, 9.7 |
+| `fleet status` of 60,000 | 3.8, 3.7, 3.6 | 3.3, 3.9, 3.5 |
+| Three waves of 60,000 | 14.6, 13.7, 14.0 | 12.3, 13.9, 12.8 |
+
+Neither column has the quicker looks.
+
+## What stands in the way
+
+- **`--from` still reads a receipt for each object,** to find unchanged ones and hotfixes. That was 22% of the command's profile. A listing has no author, digest or proof, so doing without needs a new call on the nodes.
+- **Three waves make about eight calls for each object:** a commit, four look-ups, and three to read a report, its marker and the object's secret. At the rate of the last table, a million would take about four minutes. The look-ups find other runs' commits and losses, so none was dropped. One call for many objects would keep those checks.
