@@ -40,8 +40,8 @@ Beginning a look before the 1,024 have run out was not built. The next allowance
 
 ## A wrong guess: the lock on the heads
 
-On a busy machine, 67 to 75% of the waiting for locks in `rollout --from` and `fleet status` was for the one that finds an object's heads. [A patch](striped-heads.patch) divides it into 32, spares a refresh its second lock, and packs a plan's pages four at a time.
-On 32 quiet cores it gained about as much as the noise, so it was left out. With 2,048 goroutines, such a profile shows where they queue, and the queue moved to the next lock.
+On a busy machine, 67 to 75% of the waiting for locks in `rollout --from` and `fleet status` was for the one that finds an object's heads. We divided it into 32, spared a refresh its second lock, and packed a plan's pages four at a time.
+On 32 quiet cores that gained about as much as the noise, so it was left out. With 2,048 goroutines, such a profile shows where they queue, and the queue moved to the next lock.
 
 | Seconds | Without it | With it |
 |---|--:|--:|
@@ -51,7 +51,22 @@ On 32 quiet cores it gained about as much as the noise, so it was left out. With
 
 Neither column has the quicker looks.
 
+## A million objects
+
+**The goal is still missed.** Each column is one run with the quicker looks, on 32 cores with three nodes.
+
+| `-objects 1000000 -brief` | With `-approved -kinds 1000` | With `-reports=false` |
+|---|--:|--:|
+| `rollout`, creating | 28.9 s, **528 MB** | 30.8 s, **536 MB** |
+| `audit` | | 18.7 s, 302 MB |
+| `rollout --from` | **75.2 s**, 447 MB | **61.7 s**, 449 MB |
+| `rollouts revert` | | **91.9 s**, 455 MB |
+| Core-seconds that the host took | 9 | 1,171, at times that are not known |
+
+So the looks were not what bounds an approved `--from`, which took 74.7 s before. The second column's host was starved, so its times are upper bounds. At the rate of 80,000 objects, a revert would take 56 to 61 s.
+Before the change, creating took 36.2 s in 474 MB in one run, and 550 MB in [another](fleet-alerts.md#figures). Whether the quicker commits add to its memory is not known. Waves were not run at this size.
+
 ## What stands in the way
 
 - **`--from` still reads a receipt for each object,** to find unchanged ones and hotfixes. That was 22% of the command's profile. A listing has no author, digest or proof, so doing without needs a new call on the nodes.
-- **Three waves make about eight calls for each object:** a commit, four look-ups, and three to read a report, its marker and the object's secret. At the rate of the last table, a million would take about four minutes. The look-ups find other runs' commits and losses, so none was dropped. One call for many objects would keep those checks.
+- **Three waves make about eight calls for each object:** a commit, four look-ups, and three to read a report, its marker and the object's secret. At the rate of 60,000 above, a million would take about four minutes. The look-ups find other runs' commits and losses, so none was dropped. One call for many objects would keep those checks.
