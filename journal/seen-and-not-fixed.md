@@ -1,0 +1,24 @@
+# Seen, and without a test
+
+Independent use of 0.6 showed these. None lost a commit or gave a wrong verdict. Each still needs a fix, or a test that is expected to fail.
+
+| What | How to see it | What we know |
+|---|---|---|
+| `status` gives no answer in 10 s through a node whose link to a peer drops large packets | `go test ./internal/testing/sim -run Replay -seed 510060`, at `e5177749` | The node knows that the link is broken. Through two other nodes the answer takes 5 s, and names it. |
+| A call stays `unknown` for its whole 20 s | A client has gone over to TLS, and TCP is cut just as UDP passes again. | Not traced |
+| A node's election time-out stretches to about 3 s | Another node is paused under load. | Not traced |
+| A node that fetches for a restore peaks at 1.6 GiB | `restore --fetch`, with 15 GB | The manual states 1.5 GiB for a node. |
+| A repeated `restore --fetch` says only that `admin.toml` exists, and leaves `.fetching` | Kill it just after it has written that file. | The cluster is whole. |
+| A repaired replica keeps about 85 MB too much | A damaged store on a small disk, once in five runs | Not traced |
+| A deleted file keeps its space until a restart | Pebble's last sync of it fails on a full disk. | Fixed for ingested tables. Flushes and compactions are unchecked. |
+| A replacing token stays open although its command failed | `token create --replace` can't reach the record. | A restore would then end that appliance's key. |
+| A decommissioned appliance counts towards the alert for appliances that go off | Revoke one, and wait. | Not traced |
+
+## Why a run of CI failed
+
+Two faults showed only in whole runs, where the machine is at its busiest.
+
+- The scenario `identity` gives every certificate 3 s, and then renews machines and clients in one command. On a slow machine the first ones expired before that. The command then waited for a cluster that could not serve, and wrote nothing, so a user with expired machines would have been stuck too. Such machines' certificates are now renewed first.
+- The race detector's reports from the scenarios' other processes failed no test. They now do, which showed one race in the audit and one in the retry of a bucket's upload.
+
+To look for other tests that depend on speed, we ran `e2e` and the scenarios with a command that sleeps 2 s before it starts. None failed.
