@@ -1,6 +1,6 @@
 # Starved fleets
 
-**On starved nodes a fleet with tickets collapsed for good, by the handshakes with which its clients tested whether UDP had stopped. [A patch](starved-fleets.patch) ends that after 12 to 35 s. It is not merged, and datagrams still do worse there than TLS.**
+**On starved nodes a fleet with tickets collapsed for good, by the handshakes with which its clients tested whether UDP had stopped. [A patch](starved-fleets.patch) ends that after 12 to 35 s. It is not merged, and datagrams still fail there where TLS passes.**
 
 ## The problem
 
@@ -61,6 +61,17 @@ The last column counts the replies to commits that clients took. Most calls are 
 | A node names the socket's wait in its replies, and tells each call that it queues | No gain. The word comes through the same queue. |
 | A client's timers grow with its own lateness | No gain |
 
+## Whole runs with the patch
+
+These have 30,000 clients and 12,000 calls a second, on three shared cores, and no counters. We stopped each 100 s after its start.
+
+| | With the patch | `--tls-only` |
+|---|---|---|
+| `rotation-storm` | In both runs the admin's four rotations ended, each within 8 s. The audit was still going on, so there is no result. | Passed, with 89,144 versions |
+| `intent-storm`, which has no emergency | **Failed:** callers were in doubt for over 30 s, and the slowest for 52. It had 65,781 versions. We did not run it without the patch. | Passed, with 112,643 |
+
+With cores of their own, 15,000 appliances of `fleet-return` were back in 3.7 s with no handshake. `partition-storm` was still in its cut when we stopped it.
+
 ## A lossy link
 
 The patch also ends [this stall](bugs/lossy-link-is-taken-for-a-full-network.md). A dark path's probe says that it is one. A loop that gets 32 of those in a second says so in its pongs for 30 s, and only such a pong counts as a glimpse.
@@ -76,7 +87,7 @@ With it, and with a late pong counted for up to 10 s in place of 2, the queue st
 
 The patch has two unit tests, a scenario and three break rules. We broke the first two rules by hand, and their tests failed. The third is the lossy link's old failure.
 The tests of `link`, `frontend`, `session`, `transport`, `host` and `pb` pass, and so do some thirty scenarios about datagrams and crowds.
-**Not checked:** the other scenarios, new seeds, `e2e`, the race detector, the linter, the TypeScript client's generated code, real lossy links, and the peak. No test shows that a real client marks its dial. Only the runs above do.
+**Not checked:** the other scenarios, new seeds, `e2e`, the race detector, the linter, the TypeScript client's generated code, real lossy links, the heal of `partition-storm`, and the peak. No test shows that a real client marks its dial. Only the runs above do.
 
 ## What is left
 
