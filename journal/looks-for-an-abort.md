@@ -41,7 +41,7 @@ Beginning a look before the 1,024 have run out was not built. The next allowance
 ## A wrong guess: the lock on the heads
 
 On a busy machine, 67 to 75% of the waiting for locks in `rollout --from` and `fleet status` was for the one that finds an object's heads. We divided it into 32, spared a refresh its second lock, and packed a plan's pages four at a time.
-On 32 quiet cores that gained about as much as the noise, so it was left out. With 2,048 goroutines, such a profile shows where they queue, and the queue moved to the next lock.
+On 32 quiet cores that gained about as much as the noise, so it was left out, as [a patch](looks-for-an-abort.patch). With 2,048 goroutines, such a profile shows where they queue, and the queue moved to the next lock.
 
 | Seconds | Without it | With it |
 |---|--:|--:|

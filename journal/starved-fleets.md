@@ -95,3 +95,26 @@ The tests of `link`, `frontend`, `session`, `transport`, `host` and `pb` pass, a
 - A node that calls itself slow holds no dial back.
 - An emergency rotation at full load needs cores for a handshake from every client.
 - A client that has fallen back probes only beside a sound connection. So if TCP is cut just as UDP returns, its calls wait for TCP.
+
+## The model of a full network
+
+Run it in a network namespace of its own (`unshare -n`), with both commands built into `bin/`. The arguments `12000 200000 10000 82` show the collapse.
+
+```sh
+# model.sh PACKETS QUEUE APPLIANCES BACK, in its own network namespace
+S=$PWD/benchmarks/scale d=/dev/shm/drill-$$; mkdir -p $d/mem $d/fleet; cp bin/ledgerlock{,-faults} $d; LEAD=50
+export LEDGERLOCK_MEMORY_DIR=$d/mem
+ip link set lo up mtu 1500
+{ for i in 1 2 3; do echo server 127.0.0.$i z$i; done; echo admin 127.0.0.9; echo fleet 127.0.0.10; } >$d/machines
+NODES=1 ANCHORS=3 PARTS=4 PORT=4500 $S/layout.sh $d/machines >$d/h
+$S/drill.sh prepare $d $d/h $3 100 'development = true' >/dev/null 2>&1; $S/drill.sh outage $d z3 >/dev/null
+sed -i "s/^5s/1s/;s/^15s/3s/;s/^25s/6s/;s/^28s/7s/;s/^42s/15s/;s/^46s/17s/;s/^50s/22s/;s/230s/$4s/;s/290s/$(($4+3))s/" $d/steps
+start=$(date -u -d "+$LEAD sec" +%FT%TZ)
+{ sleep $((LEAD+19)); tc qdisc add dev lo root handle 1: tbf rate $(($1*48/100))mbit mpu 60000 burst 3m limit 100m; tc qdisc add dev lo parent 1:1 pfifo limit $2
+  echo -n "backlog each 5 s:"; for i in $(seq $((($4-19)/5))); do sleep 5; echo -n " $(tc -s qdisc | grep -m1 backlog | awk '{print $3}')"; done; echo;  tc -s qdisc | grep Sent | tail -1; tc qdisc del dev lo root; } &
+for i in 1 2 3; do $S/drill.sh play $d $start 127.0.0.$i $d/work $d/out >/dev/null 2>&1 & done
+$S/drill.sh play $d $start 127.0.0.9 $d/work $d/out >/dev/null 2>&1 & a=$!
+$S/drill.sh play $d $start 127.0.0.10 $d/fleet $d/out >/dev/null 2>&1; wait $a
+$S/drill.sh report $d $start $d/out/*.digest 2>&1 | grep -A12 power-on | grep -i 'head\|watch\|status\|error\|promise\|for each'
+echo finished
+```
