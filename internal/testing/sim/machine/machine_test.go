@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -200,5 +202,19 @@ func TestATaskThatIsWokenAsItsProcessDiesIsReusedOnlyOnce(t *testing.T) {
 	})
 	if w.RunFor(time.Second); ran != [4]bool{true, true, true, true} {
 		t.Errorf("these tasks ran: %v", ran)
+	}
+}
+
+func TestANewWorldFreesTheLastThoughAPoolRefersToIt(t *testing.T) {
+	var pool sync.Pool
+	var last weak.Pointer[machine.World]
+	t.Run("last", func(t *testing.T) {
+		w := machine.NewWorld(t, 1)
+		last = weak.Make(w)
+		pool.Put(w)
+	})
+	machine.NewWorld(t, 2)
+	if last.Value() != nil {
+		t.Error("the last world is still in memory")
 	}
 }

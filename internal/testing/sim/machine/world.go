@@ -17,6 +17,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -80,6 +81,7 @@ type World struct {
 // NewWorld returns an empty world, and makes crypto/rand follow the seed, so the test can't be parallel.
 // When the test ends, every process is killed, and the test fails if Err is set.
 func NewWorld(t *testing.T, seed uint64) *World {
+	collectEarlierWorlds()
 	cryptotest.SetGlobalRandom(t, seed)
 	w := &World{Rand: rand.New(rand.NewPCG(seed, 1)), Latency: 200 * time.Microsecond, cuts: map[[2]*Machine]int{}, roundTrips: map[[2]string]time.Duration{}}
 	w.mappings = map[netip.AddrPort]*Flow{}
@@ -96,6 +98,13 @@ func NewWorld(t *testing.T, seed uint64) *World {
 		}
 	})
 	return w
+}
+
+// collectEarlierWorlds takes two collections, since whatever a sync.Pool refers to survives one.
+// Left to itself, the collector would count the ended worlds as live each time, and so let the heap grow with every seed.
+func collectEarlierWorlds() {
+	runtime.GC()
+	runtime.GC()
 }
 
 // Now is the true time since the world began.
