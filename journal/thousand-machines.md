@@ -436,3 +436,11 @@ The stolen time from second 20 to 100, on the 16 machines whose results we have:
   1.3% stolen  77.1% idle node-3
   0.2% stolen  98.8% idle admin-1
 ```
+
+## With datagrams, and anchors on the nodes' hosts
+
+The question for release 0.6: does the question at the top hold when 60,000 appliances call by datagram, at an MTU of 1,500, and each anchor shares its host with a node?
+A restore, a power cut or a replacement then takes both at once. No run of either has had more than 73 machines, and loopback has no real partition, power cut or limit on packets.
+
+The smallest cluster that answers it is the brief's: 15 servers of 8 cores, and 985 machines of one core. A server's tunnel passes 80,000 packets a second or more, and we expect half of that.
+A rehearsal comes first, with seven servers at the same load each and a shorter timetable. It shows whether the scripts make each fault, and counts the packets.

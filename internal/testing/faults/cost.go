@@ -39,6 +39,9 @@ func (e Effort) ways() string {
 	return fmt.Sprintf("%.1f%% of %d answers came by datagram, for %d datagrams sent", 100*float64(e.ByDatagram)/float64(max(answers, 1)), answers, e.Datagrams)
 }
 
+// traffic adds the handshakes to that.
+func (e Effort) traffic() string { return fmt.Sprintf("%s; %d handshakes", e.ways(), e.Handshakes) }
+
 // effortSoFar is that of this process.
 func effortSoFar() Effort {
 	cpu, _ := host.Usage()

@@ -24,6 +24,8 @@ type digest struct {
 	Tally          Tally
 	Comeback       comeback
 	Sightings      sightings
+	// Efforts has the totals of a fleet's process at each step that it reached.
+	Efforts []Effort
 
 	// The spans, by their ends, in columns so that they compress.
 	Gaps     []int64 // since the end of the one before, in endUnit

@@ -44,6 +44,7 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 		slog.Info("the appliances have their sessions", "after", ready.Round(time.Second))
 		f.setRate(d.Rate * float64(f.Clients) / float64(d.Appliances))
 		err = d.follow(ctx, func(s Step) error {
+			g.Efforts = append(g.Efforts, effortSoFar())
 			if a := acts[s.Act]; a.storm != nil {
 				a.storm(f, a.victims(d))
 			} else if s.Act == actPowerOn {

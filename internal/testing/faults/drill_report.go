@@ -21,6 +21,7 @@ func (d *Drill) Report(paths []string, every time.Duration, out io.Writer) error
 	var back comeback
 	var seen sightings
 	t, tally := newTimeline(), Tally{}
+	efforts := make([]Effort, len(d.Steps)-1) // from each step until the next
 	for _, path := range paths {
 		g, err := readDigest(path)
 		if err != nil {
@@ -36,14 +37,21 @@ func (d *Drill) Report(paths []string, every time.Duration, out io.Writer) error
 		g.unpack(t)
 		back.add(g.Comeback, g.First)
 		seen = append(seen, g.Sightings...)
+		for i := range min(len(efforts), len(g.Efforts)-1) {
+			efforts[i].add(g.Efforts[i+1].since(g.Efforts[i]))
+		}
 		for name, n := range g.Tally {
 			tally[name] += n
 		}
 	}
 	slices.SortFunc(t.spans, func(a, b span) int { return cmp.Compare(a.end, b.end) })
+	var total Effort
 	for i, s := range d.Steps[:len(d.Steps)-1] {
 		failures = append(failures, d.describe(t, back, seen, s, d.time(d.Steps[i+1]), out))
+		printLine(out, "all requests", efforts[i].traffic())
+		total.add(efforts[i])
 	}
+	fmt.Fprintln(out, "in the whole timetable:", total.traffic())
 	for at := time.Duration(0); every > 0 && at < d.Steps[len(d.Steps)-1].At; at += every {
 		from, to := d.time(Step{At: at}), d.time(Step{At: at + every})
 		fmt.Fprintf(out, "%7.1fs  %s\n", at.Seconds(), t.during(from, to).latency(from, to, everyone))
@@ -77,13 +85,17 @@ func (d *Drill) whole(digests []*digest) error {
 	return nil
 }
 
+func printLine(out io.Writer, label, figures string) {
+	fmt.Fprintf(out, "    %-28s %s\n", label+":", figures)
+}
+
 // reactionTime is what a cluster is given to move its work away from a slow machine.
 const reactionTime = 3 * time.Second
 
 // describe prints the figures from a step until a time.
 func (d *Drill) describe(t *timeline, back comeback, seen sightings, s Step, until int64, out io.Writer) error {
 	from, a := d.time(s), acts[s.Act]
-	line := func(label, figures string) { fmt.Fprintf(out, "    %-28s %s\n", label+":", figures) }
+	line := func(label, figures string) { printLine(out, label, figures) }
 	fmt.Fprintln(out, s)
 	window := t.during(from, until)
 	switch {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -71,6 +72,9 @@ func playDrill(t *testing.T, steps string, wanted ...string) (*Drill, []string) 
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("the report lacks %q", want)
 		}
+	}
+	if !regexp.MustCompile(`whole timetable: [0-9.]+% of [1-9][0-9]* answers came by datagram`).MatchString(out.String()) {
+		t.Error("the report has counted no answers")
 	}
 	return d, digests
 }
