@@ -52,7 +52,7 @@ We did not count probes, since each new client sends one, and the start of a lar
 
 - A node that dies just after it has asked for 10 s of patience is left after up to 17 s, where it was 13.
 - If UDP stops passing while the network is full, the handshake waits for up to 8 s.
-- A client whose own link loses many packets [slows down too](bugs/lossy-link-is-taken-for-a-full-network.md).
+- A client whose own link loses many packets [slowed down too](bugs/lossy-link-is-taken-for-a-full-network.md), until nodes began to say whether others share its trouble.
 - After a crowd, calls by datagram take 10 ms longer on average, for 30 s.
 
 ## Wrong guesses

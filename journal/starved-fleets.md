@@ -1,6 +1,6 @@
 # Starved fleets
 
-**On starved nodes a fleet with tickets collapsed for good, by the handshakes with which its clients tested whether UDP had stopped. [A patch](starved-fleets.patch) ends that after 12 to 35 s. It is not merged, and datagrams still fail there where TLS passes.**
+**On starved nodes a fleet with tickets collapsed for good, by the handshakes with which its clients tested whether UDP had stopped. Such dials now stand by, which ends that after 12 to 35 s. But datagrams still fail there where TLS passes.**
 
 ## The problem
 
@@ -47,7 +47,7 @@ From 6 to 14 s, handshakes took 56% of the nodes' time, and the loops 28%. Over 
 | Before | 641 | 257 | 218 | 186 | 199 | 165 | 382 | 1,200 |
 | `--tls-only` | 2,273 | 4,033 | 2,326 | 2,858 | 3,823 | 3,422 | 4,020 | 19,300 |
 | Only heeding the signs | 738 | 300 | 217 | 84 | 241 | 360 | 521 | 1,700 |
-| **Both, which is the patch** | 544 | 212 | 94 | 850 | 2,661 | 3,155 | 3,675 | 4,500 |
+| **Both, which we kept and call the patch** | 544 | 212 | 94 | 850 | 2,661 | 3,155 | 3,675 | 4,500 |
 | **Both, again** | 574 | 1,200 | 3,460 | 2,821 | 3,084 | 3,502 | 4,466 | 3,200 |
 | Both, and dropping unopened what has waited for 1 s | 958 | 628 | 754 | 671 | 1,410 | 2,219 | 3,265 | 6,000 |
 
@@ -83,11 +83,20 @@ In a large fleet, enough lossy clients would still pass for a crowd.
 That model with a queue of 200,000 packets reproduces [the collapse of 900,000](return-of-a-million.md#where-the-time-went) with 10,000 appliances. The queue grew to 136,000 packets, or 11 s, and stayed there. **The patch does not end that.**
 With it, and with a late pong counted for up to 10 s in place of 2, the queue still reached 124,000. Clients made 3,000 probes and 900 dials a second before, and about half as many then. Replies with forgotten tags came at 1,700 a second. We did not try counting those.
 
-## What has been checked
+## What a stranger gains
 
-The patch has two unit tests, a scenario and three break rules. We broke the first two rules by hand, and their tests failed. The third is the lossy link's old failure.
-The tests of `link`, `frontend`, `session`, `transport`, `host` and `pb` pass, and so do some thirty scenarios about datagrams and crowds.
-**Not checked:** the other scenarios, new seeds, `e2e`, the race detector, the linter, the TypeScript client's generated code, real lossy links, the heal of `partition-storm`, and the peak. No test shows that a real client marks its dial. Only the runs above do.
+Anyone can offer the mark of such a dial, and it earns only a longer wait. But we found three ways in which a peer without a certificate could have held up others, all by reading.
+
+| In the first version | Now |
+|---|---|
+| Any datagram that was read late made dials stand by. So a flood of junk could crowd out a fleet's datagrams, and hold its handshakes back too. | Only an authentic one counts. |
+| A socket that the node had closed, to make room, still took its turn. That was so in the ordinary line too. | It counts as hung up. |
+| A dial stood by without a limit, and kept its memory. | It ends with the handshake's deadline. |
+
+While a node does read authentic datagrams late, a stranger's marked dials can still take the five turns of each second. That delays only clients for which UDP has really stopped.
+The word `after_silence` needs a ticket. One client can send enough of them to pass for a crowd, which only brings back the old stall on others' lossy links.
+
+No test shows that a real client marks its dial. Only the runs above do. We have not tried real lossy links since.
 
 ## What is left
 

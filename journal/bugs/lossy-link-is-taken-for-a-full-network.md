@@ -1,6 +1,6 @@
 # A client on a lossy link takes that for a full network
 
-Status: open
+Status: fixed
 
 **Found by:** twelve real clients of an idle cluster, behind a router that dropped a quarter of the packets each way. Each made one call at a time for 80 s, with up to 3,300 bytes and a deadline of 20 s.
 
@@ -20,7 +20,6 @@ A round is a `Put`, and every fifth time a `Get` too.
 **Cause.** A pong that ends a dark spell is a glimpse (`internal/client/link/path.go`). After three, the client takes the network to be full, and waits 4 s or more between its tries. A lossy link gives that sign too.
 A call of three datagrams and its reply all pass only a third of the time, so it may need many such tries. The pongs also keep it from going over to TLS.
 
-**Why it is open.** Glimpses are what let a returning fleet stop filling its network. A client can't tell the two apart by its own packets, so it needs another fact, such as a node's word in the pong that it sees no crowd.
-That has to be tried on the model of a full network, in which few calls reach a node at all.
+**Fix.** Glimpses are what let a returning fleet stop filling its network. A client can't tell the two apart by its own packets, so a glimpse now counts only if [its node has seen many clients in silence](../starved-fleets.md#a-lossy-link).
 
-**Test.** `scenario.TestALossyLinkToAnIdleClusterLeavesNoCallInDoubt` is expected to fail. It allows 10 s for a call that meets eight fades. With eight seeds that took 29 to 55 s, and 4.4 s without the glimpses.
+**Test.** `scenario.TestALossyLinkToAnIdleClusterLeavesNoCallInDoubt` allows 10 s for a call that meets eight fades. Before, with eight seeds, that took 29 to 55 s, and 4.4 s without the glimpses.

@@ -21,8 +21,7 @@ The library could also use the late answer to an earlier copy of a request, whic
 | Datagrams, at `f8d2fef4` | 10,970 | The same |
 
 These are single runs, and a failed one ends early. The original command failed in the same way, with 325 versions. No answer was wrong.
-We have not traced it. The clients sent about 10,000 datagrams a second, and a loop answers probes and copies before it begins any call, so we think that those take what little time a node has.
-The load's own processes are seconds behind too, so they may probe while their replies lie unread. The next step is to starve only the nodes, and count their time for probes.
+[Handshakes kept that going](../starved-fleets.md), and now stand by. Such a fleet recovers after 12 to 35 s, but still commits less than over TLS.
 The simulator's overload delays every datagram alike, so the test shows only the case of connections.
 
 **Test.** `scenario.TestACallerInDoubtDoesNotWaitBehindAllNewWork` is expected to fail. It imposes a rotation of 31 s, so it shows that a `Resolve` waits for that, and not how a rotation gets so long.

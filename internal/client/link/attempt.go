@@ -17,10 +17,11 @@ type attempt struct {
 	startAt time.Duration
 	timeout time.Duration
 
-	round   int           // This is the search's count of dials when it started.
-	reachBy time.Duration // The next round gives it up after that, unless it has reached a machine.
-	reached bool
-	alone   bool // Its round has no other dial.
+	round        int           // This is the search's count of dials when it started.
+	reachBy      time.Duration // The next round gives it up after that, unless it has reached a machine.
+	reached      bool
+	alone        bool // Its round has no other dial.
+	besideProbes bool // It began on a dark path.
 	// queuedUntil is when the node's next sign of life is overdue. It is 0 before the first.
 	queuedUntil time.Duration
 
@@ -32,7 +33,7 @@ func (s *search) dial(address string, at time.Duration) *attempt {
 		at += s.timing.stagger(!s.hasWaited)
 	}
 	a := &attempt{
-		address: address, startAt: at, timeout: s.timing.dial(s.dials),
+		address: address, startAt: at, timeout: s.timing.dial(s.dials), besideProbes: s.besideProbes,
 		round: s.dials, reachBy: at + max(s.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook),
 	}
 	s.pace.dialed(min(at, s.roundAt))

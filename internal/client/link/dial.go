@@ -112,8 +112,16 @@ func (p *Pool) runDial(ctx context.Context, a *attempt) {
 	if delay := a.startAt - p.rt.Elapsed(); delay > 0 && !host.Sleep(ctx, p.rt, delay) {
 		return
 	}
+	if a.besideProbes {
+		ctx = transport.BesideProbes(ctx)
+	}
 	ctx = transport.WhileQueued(ctx, func(patience time.Duration) {
-		p.tell(func(now time.Duration) { p.search.queued(now, a, patience) })
+		p.tell(func(now time.Duration) {
+			p.search.queued(now, a, patience)
+			if p.grams != nil {
+				p.grams.path.queued(now-a.startAt, patience, now)
+			}
+		})
 	})
 	ctx = context.WithValue(ctx, reachedKey{}, func() bool { return p.mayShakeHands(ctx, a) })
 	c, err := p.dial(ctx, a.address, a.timeout, new(pb.Hello))

@@ -289,7 +289,8 @@ func (p *Pool) probe(f *flow, now time.Duration) {
 		f.tag, f.copies = newTag(), 0
 	}
 	f.copies, f.probedAt = f.copies+1, now
-	request := &pb.Request{PatienceMs: p.grams.patienceMs, Call: &pb.Request_Ping{Ping: &pb.Ping{WantsPadding: true}}}
+	ping := &pb.Ping{WantsPadding: true, AfterSilence: p.grams.path.stage == dark}
+	request := &pb.Request{PatienceMs: p.grams.patienceMs, Call: &pb.Request_Ping{Ping: ping}}
 	p.sendDatagrams(f, f.tag, request, p.grams.probeParts()*datagram.MaxSize, now)
 }
 
@@ -353,7 +354,7 @@ func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 	if g.other != nil {
 		g.other.tag, g.other.probedAt = 0, now // The former own flow stays open for as long as a probe's would.
 	}
-	wasDark := g.path.ponged(now, own, len(g.pending) > 0)
+	wasDark := g.path.ponged(now, own, reply.ManySilences, len(g.pending) > 0)
 	if wasDark || !own && f.rescues {
 		p.resendAll(now)
 	} else if reply.QueueMs == 0 && reply.BusyForMs == 0 { // However slow earlier calls were, nothing holds these up now.

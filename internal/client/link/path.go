@@ -39,7 +39,8 @@ type path struct {
 	queue     time.Duration // Its last reply said that requests wait this long.
 	// delay is how long the last probe or dial waited in the network's queues, and delayAt when it ended.
 	delay, delayAt time.Duration
-	// glimpses counts the dark spells that a pong has ended, less the calls that have been served since. The last ended at glimpsedAt.
+	// glimpses counts the dark spells that many clients have shared and a pong has ended, less the calls that have been served since.
+	// The last ended at glimpsedAt.
 	glimpses   int
 	glimpsedAt time.Duration
 	// These estimate the time that a call takes, as in RFC 6298. They are 0 until one has been answered.
@@ -160,7 +161,8 @@ func (p *path) timeNetwork(took, now time.Duration) {
 }
 
 // congestion is how long packets have lately waited in the network, or 0. A full queue can also lose them without a delay, so two other
-// signs count as one: a node's request for long patience, and pongs that get through while calls don't. A link that is cut gives none of these.
+// signs count as one: a node's request for long patience, and pongs that get through while many clients' calls don't.
+// A link that is cut or lossy gives none of these.
 func (p *path) congestion(now time.Duration) (delay time.Duration) {
 	if p.delay >= leastDelay && now-p.delayAt < congestedFor {
 		delay = p.delay
@@ -172,6 +174,15 @@ func (p *path) congestion(now time.Duration) (delay time.Duration) {
 		delay = max(delay, maxDelay>>(maxGlimpses-p.glimpses))
 	}
 	return delay
+}
+
+// queued takes a sign of life for a dial that has waited for some time. A node is then alive and behind, and probably has the probes
+// in its queue too. So a dark path sends no more until the next sign is due, which is well within the patience.
+func (p *path) queued(waited, patience, now time.Duration) {
+	if p.stage == dark {
+		p.timeNetwork(max(waited, p.congestion(now)), now)
+		p.pace.next = max(p.pace.next, now+patience*3/5)
+	}
 }
 
 // served says that a call has had a reply that is no refusal.
@@ -250,8 +261,9 @@ func (p *path) answered(since time.Duration, callsLeft bool) (resend bool) {
 }
 
 // ponged says that a probe has been answered, by the client's own node or by one that now takes its place.
-func (p *path) ponged(now time.Duration, own, callsLeft bool) (resend bool) {
-	if p.stage == dark {
+// Shared is that node's word that many other clients have met silence too.
+func (p *path) ponged(now time.Duration, own, shared, callsLeft bool) (resend bool) {
+	if p.stage == dark && shared {
 		p.glimpses, p.glimpsedAt = min(p.glimpses+1, maxGlimpses), now
 	}
 	if p.pongs++; !own {

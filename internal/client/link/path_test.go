@@ -51,7 +51,7 @@ func TestRandomEventsLeaveAPathThatStillNoticesSilence(t *testing.T) {
 				if due, wait := p.proves(now); wait <= 0 || wait > maxProofGap {
 					t.Fatalf("seed %d: the next probe is in %v", seed, wait)
 				} else if due && event < 4 {
-					p.ponged(now, true, false)
+					p.ponged(now, true, false, false)
 				}
 			case event == 0:
 				p.refused()
@@ -59,7 +59,7 @@ func TestRandomEventsLeaveAPathThatStillNoticesSilence(t *testing.T) {
 				p.measure(within(3 * time.Second))
 				p.answered(now, r.IntN(2) == 0)
 			case event == 2:
-				p.ponged(now, r.IntN(2) == 0, r.IntN(2) == 0)
+				p.ponged(now, r.IntN(2) == 0, r.IntN(4) > 0, r.IntN(2) == 0)
 			case event == 3:
 				p.described(now, within(5*time.Second), within(time.Minute))
 			case event == 5:
@@ -121,7 +121,7 @@ func TestEachFallbackPutsTheNextProbeOffForLonger(t *testing.T) {
 		p.fallBack(now)
 		waits, now = append(waits, p.proofsAt-now), p.proofsAt
 		p.proves(now)
-		p.ponged(now, true, false)
+		p.ponged(now, true, false, false)
 	}
 	must.Equal(t, waits[0], 0)
 	must.Equal(t, waits[5] > 30*time.Second, true)
@@ -198,12 +198,12 @@ func TestAClientWhosePongsPassButNotItsCallsSlowsDown(t *testing.T) {
 	}
 	must.Equal(t, triesIn(20*time.Second) > 15, true)
 	for range maxGlimpses {
-		p.ponged(now, true, true)
+		p.ponged(now, true, true, true)
 		triesIn(10 * time.Second)
 	}
-	p.ponged(now, true, true)
+	p.ponged(now, true, true, true)
 	must.Equal(t, triesIn(20*time.Second) <= 5, true)
-	p.ponged(now, true, true)
+	p.ponged(now, true, true, true)
 	for range maxGlimpses {
 		p.served()
 	}

@@ -77,6 +77,7 @@ func (l *loop) answer(v *visit, r *received, reply *pb.Reply) {
 	padTo := 0
 	if r.Request.GetPing().GetWantsPadding() {
 		padTo = min(r.back.brought, datagram.MaxSize)
+		reply.ManySilences = l.port.silences.areMany(l.now)
 	}
 	if !l.port.send(&r.back, &v.keys, reply, padTo) {
 		needed := min(datagram.PaddingFor(reply.SizeVT()), math.MaxInt32)

@@ -48,3 +48,24 @@ func (c *crowd) gathers(now time.Duration) bool { return c.seen != 0 && now-c.se
 func (c *crowd) awaitsRound(now time.Time) bool { return now.Truncate(crowdRound).Equal(c.round) }
 
 func (c *crowd) endRound(now time.Time) { c.round = now.Truncate(crowdRound) }
+
+// A client can't tell a full network from a lossy link of its own. A loop can, since only the first leaves many clients in silence.
+// It is many if manySilences probes say so within a second. That holds for crowdLasts, since clients that heed it then probe rarely.
+const manySilences = 32
+
+// silences counts the probes that say that their senders have met silence. It does no I/O. The zero value has seen none.
+type silences struct {
+	count            int // So many have come in the second that began at since.
+	since, manyUntil time.Duration
+}
+
+func (s *silences) note(now time.Duration) {
+	if now-s.since >= time.Second {
+		s.count, s.since = 0, now
+	}
+	if s.count++; s.count >= manySilences {
+		s.manyUntil = now + crowdLasts
+	}
+}
+
+func (s *silences) areMany(now time.Duration) bool { return now < s.manyUntil }

@@ -64,6 +64,7 @@ type port struct {
 	dates          dates // These are the dates that this turn accepts.
 	visits
 	waiting
+	silences silences
 
 	calls   atomic.Uint64
 	dropped [dropReasons]atomic.Uint64
@@ -136,6 +137,9 @@ func (l *loop) drainPort() (more bool) {
 		batch, now := p.socket.Receive(), l.Runtime.Elapsed()
 		for i := range batch {
 			if d := &batch[i]; l.authenticate(d) && l.isTimely(d) {
+				if d.Waited > unheardAfter {
+					l.noteUnheard(now - d.Waited)
+				}
 				l.takePart(d, now-d.Waited)
 			}
 		}
@@ -144,6 +148,17 @@ func (l *loop) drainPort() (more bool) {
 		}
 	}
 	return true
+}
+
+// unheardAfter is when a client probes another node. It dials a little later.
+const unheardAfter = 400 * time.Millisecond
+
+// noteUnheard takes the arrival of a datagram that has waited for longer. The end of a pause is no overload.
+// Only an authentic one counts, since clients whose datagrams a stranger's flood has crowded out do need their handshakes.
+func (l *loop) noteUnheard(arrived time.Duration) {
+	if waited := l.ranSince(arrived); waited > unheardAfter {
+		l.Pace.NoteUnheard(waited)
+	}
 }
 
 // authenticate opens a datagram into the port's scratch space.
@@ -242,6 +257,9 @@ func (l *loop) takeCall(v *visit, r *received, request []byte) {
 		return
 	}
 	p.calls.Add(1)
+	if r.Request.GetPing().GetAfterSilence() {
+		p.silences.note(l.now)
+	}
 	if r.Request.GetPing() != nil { // Its answer tells a busy node from a dead one.
 		l.begin(r)
 	} else {

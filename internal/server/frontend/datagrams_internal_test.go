@@ -421,3 +421,43 @@ func TestOverdueReadsMakeALoopAskForPatienceAndGatherCalls(t *testing.T) {
 		must.Equal(t, beginsAtOnce(), true)
 	}
 }
+
+func TestAPongSaysWhetherManyClientsHaveMetSilence(t *testing.T) {
+	r := newPortRig(DefaultLimits)
+	saysMany := func(probes int, afterSilence bool) bool {
+		r.sent = nil
+		clients := r.crowd(probes, &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{WantsPadding: true, AfterSilence: afterSilence}}})
+		r.turn(0)
+		r.answerAll()
+		r.turn(time.Second)
+		return clients[0].heard()[0].ManySilences
+	}
+	must.Equal(t, saysMany(10*manySilences, false), false)
+	for range 3 {
+		must.Equal(t, saysMany(manySilences-1, true), false)
+	}
+	must.Equal(t, saysMany(manySilences, true), true)
+	must.Equal(t, saysMany(1, true), true)
+	r.turn(crowdLasts)
+	must.Equal(t, saysMany(1, true), false)
+}
+
+func TestALoopThatReadsAuthenticDatagramsLateSaysSoUnlessItWasPaused(t *testing.T) {
+	r := newPortRig(DefaultLimits)
+	r.l.Pace = host.NewPace(r, host.PaceConfig{})
+	isUnheardAfter := func(waited time.Duration) bool {
+		r.crowd(1, aPing)
+		r.arrived[0].Waited = waited
+		r.turn(0)
+		return r.l.Pace.Unheard()
+	}
+	must.Equal(t, isUnheardAfter(unheardAfter), false)
+	r.arrived = []transport.Datagram{{Payload: make([]byte, 100), Waited: time.Second}}
+	r.turn(0)
+	must.Equal(t, r.l.Pace.Unheard(), false)
+	must.Equal(t, isUnheardAfter(time.Second), true)
+	r.turn(2 * time.Second)
+	must.Equal(t, r.l.Pace.Unheard(), false)
+	r.l.RunningSince = func(now time.Duration) time.Duration { return now }
+	must.Equal(t, isUnheardAfter(time.Minute), false)
+}

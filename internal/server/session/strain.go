@@ -69,6 +69,8 @@ func (s *Set) strain() transport.Strain {
 	switch {
 	case s.Health.DelaysClients() && !s.peersCrowded.Load():
 		return transport.Slow
+	case s.rounds.Unheard():
+		return transport.Unheard
 	case s.Health.JustLostPeer(s.Runtime.Elapsed(), s.Timeout()):
 		// Its failover makes commits late whatever the pace, and those who wait are its clients, with calls under way.
 		return transport.Unstrained

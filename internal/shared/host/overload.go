@@ -14,6 +14,15 @@ func (p *Pace) NoteOverload(begun bool) {
 // Overloaded reports whether that is so for any loop. Work that can wait should then give way.
 func (p *Pace) Overloaded() bool { return p.overloadedLoops.Load() > 0 }
 
+// NoteUnheard says that a loop has read a datagram only after its sender had begun to look for other ways.
+// The loop may be too busy to say so again for about as long as that has waited.
+func (p *Pace) NoteUnheard(waited time.Duration) {
+	p.unheardUntil.Store(int64(p.rt.Elapsed() + time.Second + min(waited, 5*time.Second)))
+}
+
+// Unheard reports whether that has just happened.
+func (p *Pace) Unheard() bool { return p.rt.Elapsed() < time.Duration(p.unheardUntil.Load()) }
+
 // NoteTurn takes the time of one turn of an event loop. Of two that end together, either may count.
 func (p *Pace) NoteTurn(took time.Duration) {
 	if int64(took) > p.longestTurn.Load() {

@@ -1472,6 +1472,8 @@ type Ping struct {
 	// These test whether large packets get through. Only a node gets padding, and the sender of a datagram, whose reply then fills one.
 	Padding      []byte `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`
 	WantsPadding bool   `protobuf:"varint,411,opt,name=wants_padding,json=wantsPadding,proto3" json:"wants_padding,omitempty"`
+	// By datagram: no node has answered the sender's last two probes.
+	AfterSilence bool `protobuf:"varint,1211,opt,name=after_silence,json=afterSilence,proto3" json:"after_silence,omitempty"`
 	// The client has given up these connections, and their nodes may not have heard of that.
 	Replaces      []*ConnectionID `protobuf:"bytes,1020,rep,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1518,6 +1520,13 @@ func (x *Ping) GetPadding() []byte {
 func (x *Ping) GetWantsPadding() bool {
 	if x != nil {
 		return x.WantsPadding
+	}
+	return false
+}
+
+func (x *Ping) GetAfterSilence() bool {
+	if x != nil {
+		return x.AfterSilence
 	}
 	return false
 }
@@ -2250,7 +2259,9 @@ type Reply struct {
 	// With BUSY: the request was served, but its reply is too large for it. It needs padding to this size, or else TLS.
 	NeedsSize uint32 `protobuf:"varint,1207,opt,name=needs_size,json=needsSize,proto3" json:"needs_size,omitempty"`
 	// This answers a copy of a call that the node is still serving. The call's own reply follows.
-	UnderWay      bool `protobuf:"varint,1208,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
+	UnderWay bool `protobuf:"varint,1208,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
+	// In a pong: many clients have lately sent a ping with after_silence, so the sender's trouble is not just its own link's.
+	ManySilences  bool `protobuf:"varint,1209,opt,name=many_silences,json=manySilences,proto3" json:"many_silences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2687,6 +2698,13 @@ func (x *Reply) GetNeedsSize() uint32 {
 func (x *Reply) GetUnderWay() bool {
 	if x != nil {
 		return x.UnderWay
+	}
+	return false
+}
+
+func (x *Reply) GetManySilences() bool {
+	if x != nil {
+		return x.ManySilences
 	}
 	return false
 }
@@ -3289,10 +3307,11 @@ const file_client_proto_rawDesc = "" +
 	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x120\n" +
 	"\arestate\x18\xf4\x03 \x01(\v2\x13.ledgerlock.RestateH\x00R\arestate\x12K\n" +
 	"\x10acknowledgements\x18\xf3\x02 \x01(\v2\x1c.ledgerlock.AcknowledgementsH\x00R\x10acknowledgementsB\x06\n" +
-	"\x04call\"~\n" +
+	"\x04call\"\xa4\x01\n" +
 	"\x04Ping\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
-	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\x125\n" +
+	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\x12$\n" +
+	"\rafter_silence\x18\xbb\t \x01(\bR\fafterSilence\x125\n" +
 	"\breplaces\x18\xfc\a \x03(\v2\x18.ledgerlock.ConnectionIDR\breplaces\"!\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aas_read\x18\x9c\x04 \x01(\bR\x06asRead\"~\n" +
@@ -3350,7 +3369,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\x85\x13\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xab\x13\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3420,7 +3439,8 @@ const file_client_proto_rawDesc = "" +
 	"\fneeds_ticket\x18\xb6\t \x01(\bR\vneedsTicket\x12\x1e\n" +
 	"\n" +
 	"needs_size\x18\xb7\t \x01(\rR\tneedsSize\x12\x1c\n" +
-	"\tunder_way\x18\xb8\t \x01(\bR\bunderWay\"\xac\x01\n" +
+	"\tunder_way\x18\xb8\t \x01(\bR\bunderWay\x12$\n" +
+	"\rmany_silences\x18\xb9\t \x01(\bR\fmanySilences\"\xac\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +

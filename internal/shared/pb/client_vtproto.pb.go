@@ -527,6 +527,7 @@ func (m *Ping) CloneVT() *Ping {
 	}
 	r := new(Ping)
 	r.WantsPadding = m.WantsPadding
+	r.AfterSilence = m.AfterSilence
 	if rhs := m.Padding; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -843,6 +844,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.NeedsTicket = m.NeedsTicket
 	r.NeedsSize = m.NeedsSize
 	r.UnderWay = m.UnderWay
+	r.ManySilences = m.ManySilences
 	if rhs := m.Proofs; rhs != nil {
 		tmpContainer := make([]*Proof, len(rhs))
 		for k, v := range rhs {
@@ -2253,6 +2255,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 			}
 		}
 	}
+	if this.AfterSilence != that.AfterSilence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2747,6 +2752,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.UnderWay != that.UnderWay {
+		return false
+	}
+	if this.ManySilences != that.ManySilences {
 		return false
 	}
 	if !this.Labels.EqualVT(that.Labels) {
@@ -4579,6 +4587,18 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterSilence {
+		i--
+		if m.AfterSilence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.Replaces) > 0 {
 		for iNdEx := len(m.Replaces) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Replaces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5267,6 +5287,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x70
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.ManySilences {
+		i--
+		if m.ManySilences {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.UnderWay {
 		i--
@@ -7019,6 +7051,9 @@ func (m *Ping) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AfterSilence {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7461,6 +7496,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeedsSize))
 	}
 	if m.UnderWay {
+		n += 3
+	}
+	if m.ManySilences {
 		n += 3
 	}
 	if m.Labels != nil {
@@ -10853,6 +10891,26 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterSilence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterSilence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13894,6 +13952,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnderWay = bool(v != 0)
+		case 1209:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManySilences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ManySilences = bool(v != 0)
 		case 1800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)

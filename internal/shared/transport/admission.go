@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	Strained
 	// Overloaded means that their requests come faster than the machine can read them.
 	Overloaded
+	// Unheard is Overloaded, and also means that their datagrams wait for so long that they take them for lost.
+	Unheard
 	// Slow means that they would be better off at another machine. So would those that wait, who get no sign of life.
 	Slow
 )
@@ -51,9 +54,12 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, errTooManyClients
 	}
 	accepted.noteQueued()
+	if slices.Contains(hello.SupportedProtos, probingProtocol) && l.strain() == Unheard && !l.standBy(accepted) {
+		return nil, errStoppedWaiting
+	}
 	place := l.line.join(time.Now(), cap(l.limiter.slots))
 	if waits {
-		defer sendSigns(accepted, place.expectedWait, func() bool { return l.strain() != Slow })()
+		defer sendSigns(accepted, place.expectedWait, l.keepsClients)()
 	}
 	defer l.line.left.Add(1)
 	admitted := c.turn.begin(l.limiter, func() bool {
@@ -64,12 +70,49 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return true
 	})
 	if !admitted || accepted.hungUp() {
-		return nil, errors.New("the client has stopped waiting, or the node has filled up")
+		return nil, errStoppedWaiting
 	}
 	return nil, nil
 }
 
-var errTooManyClients = errors.New("too many clients")
+func (l *tlsListener) keepsClients() bool { return l.strain() != Slow }
+
+var (
+	errTooManyClients = errors.New("too many clients")
+	errStoppedWaiting = errors.New("the client has stopped waiting, or the node has filled up")
+)
+
+// A client whose datagrams get no answer dials, in case UDP has stopped passing. If the node is only late in reading them, a whole fleet
+// does so, and its handshakes take the time in which to answer it. So those dials stand by, and most end when their pong comes.
+// See journal/starved-fleets.md.
+
+// probingProtocol is offered by such a dial. No listener picks it.
+const probingProtocol = "ledgerlock-probes"
+
+// One of them goes on in each standByGap, since UDP may really have stopped for it.
+const standByGap = 200 * time.Millisecond
+
+type probingKey struct{}
+
+// BesideProbes returns a context for a dial that is needless once one of the client's datagrams has been answered.
+func BesideProbes(ctx context.Context) context.Context {
+	return context.WithValue(ctx, probingKey{}, true)
+}
+
+// standBy waits for such a dial's turn, or until the node has caught up. It reports whether the client still waits.
+func (l *tlsListener) standBy(accepted *socket) bool {
+	defer sendSigns(accepted, func(time.Time) time.Duration { return 0 }, l.keepsClients)()
+	select {
+	case l.standing <- struct{}{}:
+		defer func() { <-l.standing }()
+	case <-time.After(MaxDial): // The handshake's deadline has passed.
+		return false
+	}
+	if !accepted.hungUp() && l.strain() == Unheard {
+		time.Sleep(standByGap)
+	}
+	return !accepted.hungUp()
+}
 
 // line counts the handshakes that have ever joined the queue, and left it.
 type line struct{ joined, left atomic.Int64 }
@@ -142,7 +185,7 @@ func (p *pace) next(now time.Time, strain Strain, slots int) time.Duration {
 			}
 		case Strained, Slow:
 			p.rate = max(p.rate*slower, strainedRate)
-		case Overloaded:
+		case Overloaded, Unheard:
 			p.rate = max(p.rate*slower, overloadedRate)
 		}
 	}

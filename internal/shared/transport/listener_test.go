@@ -213,3 +213,35 @@ func TestTrimDropsWhatTheHandshakeLeft(t *testing.T) {
 	must.Get(s.Read(got))
 	must.Equal(t, string(got), "x")
 }
+
+func TestADialBesideProbesStandsByOnlyWhileDatagramsAreUnheard(t *testing.T) {
+	p := newPorch(t)
+	client := holder(p.issuer, pki.Client)
+	p.standing <- struct{}{} // Another dial is first.
+	p.strained.Store(int32(Overloaded))
+	must.Do(p.visit(BesideProbes(t.Context()), client))
+
+	p.strained.Store(int32(Unheard))
+	var signed atomic.Bool
+	ended := make(chan error, 1)
+	go func() {
+		ended <- p.visit(WhileQueued(BesideProbes(t.Context()), func(time.Duration) { signed.Store(true) }), client)
+	}()
+	await(func() bool { return signed.Load() || len(ended) > 0 })
+	must.Do(p.visit(t.Context(), client)) // This one has no other way.
+	must.Equal(t, p.answered.Load(), 2)
+	<-p.standing
+	must.Do(<-ended)
+}
+
+// Otherwise each would still take its turn in a line.
+func TestASocketThatHasMadeWayCountsAsHungUp(t *testing.T) {
+	listener := must.Get(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	dialed := must.Get(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))
+	defer dialed.Close()
+	accepted := must.Get(newSockets()).add(must.Get(listener.Accept()))
+	must.Equal(t, accepted.hungUp(), false)
+	must.Do(accepted.Close())
+	must.Equal(t, accepted.hungUp(), true)
+}

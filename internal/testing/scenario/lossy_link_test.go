@@ -1,11 +1,9 @@
 package scenario
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -22,9 +20,7 @@ func TestALossyLinkToAnIdleClusterLeavesNoCallInDoubt(t *testing.T) {
 		}
 	}
 	read := k.readHead()
-	var broken error
 	if !c.RunUntil(10*time.Second, func() bool { return read.done }) {
-		broken = errors.New("the call has no answer after 10 s")
+		t.Error("the call has no answer after 10 s")
 	}
-	known.Issue(t, "lossy-link-is-taken-for-a-full-network", broken)
 }
