@@ -109,19 +109,34 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if err := c.date(ctx, m, token, cmp.Or(terms.ExpiresIn, day)); err != nil {
 		return "", Token{}, err
 	}
-	if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix && !keepsRights}); err != nil {
+	_, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix && !keepsRights})
+	if errors.Is(err, link.ErrInvalid) || errors.Is(err, link.ErrDenied) {
 		return "", Token{}, err
 	}
-	if token.Listed > 0 {
+	if err == nil && token.Listed > 0 {
 		err = c.sendNames(ctx, pki.KeyID(token.Key), names, terms.Progress)
 	}
 	if err == nil {
 		err = c.Record(ctx) // A restore must know the key of an issuer that the token has started, and any name that it may have replaced.
 	}
-	if err != nil {
+	if err != nil && terms.Replace {
+		return "", Token{}, c.withdraw(ctx, pki.KeyID(token.Key), err)
+	} else if err != nil {
 		return "", Token{}, fmt.Errorf("token %s is of no use, and its secret is dropped: %w", pki.KeyID(token.Key), err)
 	}
 	return made.Text(), c.tokenOf(&pb.TokenState{Token: token}, before.Ca), nil
+}
+
+// withdraw revokes a token that replaces, whose making has failed. Nobody has its secret, but a restore can't know that,
+// and would end the name's key. The failure may have been the end of ctx, so this takes a little time of its own.
+func (c *Client) withdraw(ctx context.Context, id string, failure error) error {
+	const patience = 5 * time.Second
+	call := &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}}
+	reply, _ := c.pool.CallWithin(context.WithoutCancel(ctx), &pb.Request{Call: &pb.Request_Access{Access: call}}, patience) // Only the answer counts.
+	if slices.ContainsFunc(reply.GetAccess().GetTokens(), (*pb.TokenState).GetRevoked) {
+		return fmt.Errorf("token %s has been revoked, since it could not be recorded: %w", id, failure)
+	}
+	return fmt.Errorf("%w. The token may be open, and a restore would then end the name's key, so run: ledgerlock token revoke %s", failure, id)
 }
 
 // limit gives a token its names, its uses and its labels.

@@ -11,12 +11,15 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func (c *cluster) askForToken(terms admin.TokenTerms) (string, error) {
@@ -241,4 +244,42 @@ func TestARestoreKeepsTheOldKeyIfItsLogShowsThatNoTokenReplacedIt(t *testing.T) 
 	})
 	c.restoreUnproven(d, b, c.accessLog())
 	must.Equal(t, c.serves(old), true)
+}
+
+// failingRecord is a record that can't be written. It calls a function first.
+type failingRecord struct {
+	admin.Recorder
+	meanwhile func()
+}
+
+func (r failingRecord) Sync(context.Context) error {
+	r.meanwhile()
+	return errors.New("the record is out of reach")
+}
+
+// failToReplace returns the error of a call for a token that replaces x, which can't write the record.
+func (c *cluster) failToReplace(meanwhile func(interrupt func())) (err error) {
+	c.NewMachine("desk").Do(adminID, 2*patience, func(p *machine.Process) {
+		ctx, cancel := p.WithTimeout(patience)
+		defer cancel()
+		pool := link.New(p, p, []string{c.a.Name, c.b.Name}, proof.NewVerifier(c.issuer.CA))
+		defer pool.Close()
+		terms := replacing("x")
+		terms.Addresses = []string{c.a.Name}
+		_, _, err = admin.On(p, c.issuer.CA.Cluster, pool, failingRecord{meanwhile: func() { meanwhile(cancel) }}).CreateToken(ctx, terms)
+	})
+	return err
+}
+
+func TestATokenThatMissesTheRecordEndsNoKey(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	_, old := c.joinedAs("x")
+	d := c.newDesk()
+	b := d.backUp(false)
+	must.Fail(t, c.failToReplace(func(func()) {}), "has been revoked")
+	must.Fail(t, c.failToReplace(func(interrupt func()) { interrupt() }), "has been revoked")
+	c.restoreUnproven(d, b, c.accessLog())
+	must.Equal(t, c.serves(old), true)
+	must.Fail(t, c.failToReplace(func(func()) { each(c.nodes, (*server).kill) }), "run: ledgerlock token revoke")
 }
