@@ -7,7 +7,7 @@ import (
 )
 
 type (
-	// LabelDirectory has names with their labels. Its method Of looks one up, and All yields them in order.
+	// LabelDirectory has names with their labels. Its method Of looks one up, All yields them in order, and IsRevoked tells the revoked.
 	LabelDirectory = label.Directory
 	// LabelSet is a name's labels, written as "ring=1,site=ber". It has the methods Get and Map.
 	LabelSet = label.Set
@@ -20,4 +20,9 @@ var ErrNoMatch = label.ErrNoMatch
 // and the profile of an admin, of an operator, or of a name that may plan rollouts.
 func (c *Client) Labels(ctx context.Context) (*LabelDirectory, error) {
 	return c.pool.Labels(ctx, "", nil)
+}
+
+// RefreshLabels is Labels for a caller that has an earlier result. If that is still right, it is returned, and the call is cheap.
+func (c *Client) RefreshLabels(ctx context.Context, last *LabelDirectory) (*LabelDirectory, error) {
+	return c.pool.RefreshLabels(ctx, "", last, nil)
 }

@@ -54,6 +54,8 @@ func TestAnOperatorIsToldOfABadChangeAndAbortsIt(t *testing.T) {
 	olga.run(failed, "rollouts", "revert", id, "--id", admin.newID()).says("permission denied")
 	olga.run(ok, "rollouts", "abort", id).says("1 closed")
 	serves(`state="aborted"`)
+	admin.run(ok, "revoke", "a3")
+	serves(`fleet_contacts{state="revoked"} 1`, `fleet_contacts{state="off"} 0`)
 
 	c.each([]string{"node-1", "node-2"}, c.Kill)
 	serves(`known{} 0`, `fleet_appliances{state="current"} 0`, `fleet_appliances{state="failed"} 1`)

@@ -26,9 +26,13 @@ groups:
           shared: *shared
       # A change that cuts appliances off leaves no report of a failure. A node's restart makes contacts unknown, and not off.
       # An appliance that is cut off silently counts as off only once its heartbeat is overdue, so this adds little to that.
+      # The online must have fallen, which a node's restart does not explain, and the off have risen, which decommissioning does not.
       - alert: LedgerlockAppliancesGoingOff
         expr: |
-          ledgerlock_fleet_contacts{state="off"} > 0 and ignoring (state)
+          ledgerlock_fleet_contacts{state="off"} and ignoring (state)
+          ledgerlock_fleet_contacts{state="off"} - min_over_time(ledgerlock_fleet_contacts{state="off"}[30m])
+            > ignoring (state) 0.05 * sum without (state) (ledgerlock_fleet_contacts)
+          and ignoring (state)
           max_over_time(ledgerlock_fleet_contacts{state="online"}[30m]) - ignoring (state) sum without (state) (ledgerlock_fleet_contacts{state!="off"})
             > ignoring (state) 0.05 * sum without (state) (ledgerlock_fleet_contacts)
         for: 15s

@@ -72,6 +72,18 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockAppliancesGoingOff", instance="site"}'}
           - {value: 1, labels: '{alertname="LedgerlockAppliancesOff", instance="tenth"}'}
 
+  - name: a tenth is revoked and then deleted, while one appliance has long been off
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_fleet_contacts{instance="e", state="online"}', values: 300x5 270x6}
+      - {series: 'ledgerlock_fleet_contacts{instance="e", state="revoked"}', values: 0x5 30x2 0x3}
+      - {series: 'ledgerlock_fleet_contacts{instance="e", state="off"}', values: 1x12}
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 12m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockAppliancesOff", instance="e"}'}
+
   - name: appliances are cloned, long behind or unknown
     interval: 1m
     input_series:

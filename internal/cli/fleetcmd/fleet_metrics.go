@@ -28,7 +28,7 @@ An operator's profile suffices. After the first count it reads only the reports 
 Each name starts with ledgerlock_fleet_:
 
   appliances{state}          current, behind, long_behind, failed, held, scheduled, confirming, waiting, unreported or unknown
-  contacts{state}            those with an agent: online, off, cloned or unknown
+  contacts{state}            those with an agent: online, off, cloned, revoked or unknown
   label_appliances, label_contacts{key, value, state}
                              the same for each label: 10 keys, and for each the 50 values with most trouble, then (other)
   rollout_appliances, rollout_contacts{rollout, state}

@@ -14,14 +14,27 @@ import (
 // Labels returns the names with a prefix that the register knows, or that have labels. It has every change from before the call.
 // It needs the control group, and is for admins, operators and those who may plan rollouts. It calls answered, unless that is nil, after each page.
 func (p *Pool) Labels(ctx context.Context, prefix string, answered func()) (*label.Directory, error) {
+	return p.RefreshLabels(ctx, prefix, new(label.Directory), answered)
+}
+
+// RefreshLabels is Labels for a caller that has an earlier result for that prefix. If that is still right, one small call returns it.
+func (p *Pool) RefreshLabels(ctx context.Context, prefix string, last *label.Directory, answered func()) (*label.Directory, error) {
 	all := new(label.Directory)
-	for call := (&pb.LabelsCall{Prefix: prefix}); ; {
+	for call := (&pb.LabelsCall{Prefix: prefix, KnownEdition: []byte(last.Edition)}); ; {
 		page, err := p.addLabels(ctx, call, all)
 		if err != nil {
 			return nil, err
 		}
 		if answered != nil {
 			answered()
+		}
+		switch edition := string(page.Edition); {
+		case edition != "" && edition == string(call.KnownEdition):
+			return last, nil
+		case call.After == "":
+			all.Edition = edition
+		case all.Edition != edition:
+			all.Edition = ""
 		}
 		if !page.More {
 			return all, nil
@@ -74,7 +87,12 @@ func (p *Pool) addLabels(ctx context.Context, call *pb.LabelsCall, to *label.Dir
 		return nil, transport.ErrProtocol
 	}
 	for i, name := range page.Names {
-		to.Add(name, label.Set(page.Sets[page.SetOf[i]]))
+		set := label.Set(page.Sets[page.SetOf[i]])
+		if _, revoked := slices.BinarySearch(page.Revoked, uint32(i)); revoked {
+			to.AddRevoked(name, set)
+		} else {
+			to.Add(name, set)
+		}
 	}
 	return page, nil
 }

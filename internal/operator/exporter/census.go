@@ -25,12 +25,15 @@ const (
 // longBehind is the state of an appliance that may be in touch, and has yet to apply a version that was committed long ago.
 const longBehind fleet.State = "long_behind"
 
+// revoked is the contact of an appliance whose name an admin has shut out. It is meant to be off, so it is no trouble.
+const revoked fleet.State = "revoked"
+
 // An appliance has one of the states and, if it has an agent, one of the contacts.
 var (
 	states = [...]fleet.State{
 		fleet.Current, fleet.Behind, longBehind, fleet.Failed, fleet.Held, fleet.Scheduled, fleet.Confirming, fleet.Waiting, fleet.Unreported, fleet.Unknown,
 	}
-	contacts = [...]fleet.State{fleet.Online, fleet.Off, fleet.Cloned, fleet.Unknown}
+	contacts = [...]fleet.State{fleet.Online, fleet.Off, fleet.Cloned, revoked, fleet.Unknown}
 	// troubles are what an alert names, with the gravest first.
 	troubles = []fleet.State{fleet.Failed, fleet.Cloned, longBehind, fleet.Off}
 )
@@ -50,7 +53,7 @@ func placeOf(words []fleet.State, word fleet.State) int {
 func tallyOf(a fleet.Appliance, overdue time.Time) (t tally) {
 	state, contact := a.State, a.Presence
 	lags := state == fleet.Behind || state == fleet.Confirming || state == fleet.Unreported
-	if lags && contact != fleet.Off && !a.Since.IsZero() && a.Since.Before(overdue) {
+	if lags && contact != fleet.Off && contact != revoked && !a.Since.IsZero() && a.Since.Before(overdue) {
 		state = longBehind
 	}
 	if a.Cloned {

@@ -18,7 +18,7 @@ import (
 // Cluster is all that the exporter asks of a client.
 type Cluster interface {
 	FleetStatus(ctx context.Context, q ledgerlock.FleetQuery, each func(ledgerlock.Appliance)) error
-	Labels(ctx context.Context) (*ledgerlock.LabelDirectory, error)
+	RefreshLabels(ctx context.Context, last *ledgerlock.LabelDirectory) (*ledgerlock.LabelDirectory, error)
 }
 
 // Config is what to count, and how often.
@@ -104,6 +104,9 @@ func (e *Exporter) survey(ctx context.Context, c *census) (unlabelled, err error
 		if !asked { // By now the cluster has answered, so one that does not delays the news of that only once.
 			asked, unlabelled = true, e.readLabels(ctx)
 		}
+		if a.Presence != fleet.Online && e.Labeler.Names.IsRevoked(a.Agent) {
+			a.Presence = revoked
+		}
 		labels, _ := e.Labeler.Of(a)
 		c.add(tallyOf(a, overdue), a.ID, labels, e.Keys)
 	})
@@ -113,7 +116,7 @@ func (e *Exporter) survey(ctx context.Context, c *census) (unlabelled, err error
 func (e *Exporter) readLabels(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, e.Query.Patience)
 	defer cancel()
-	names, err := e.Cluster.Labels(ctx)
+	names, err := e.Cluster.RefreshLabels(ctx, e.Labeler.Names)
 	if err == nil {
 		e.Labeler.Names = names
 	}

@@ -62,7 +62,7 @@ func (r *rig) FleetStatus(_ context.Context, q ledgerlock.FleetQuery, each func(
 	return r.down
 }
 
-func (r *rig) Labels(context.Context) (*ledgerlock.LabelDirectory, error) {
+func (r *rig) RefreshLabels(context.Context, *ledgerlock.LabelDirectory) (*ledgerlock.LabelDirectory, error) {
 	if r.unlabelled != nil {
 		return nil, r.unlabelled
 	}
@@ -116,6 +116,21 @@ func TestFailuresAreCountedWhileLabelsCannotBeRead(t *testing.T) {
 	r.appliances[0].State, r.unlabelled = fleet.Failed, errors.New("no control group")
 	r.Count(t.Context())
 	r.serves("known|labels_known|label_appliances", "known 1", "label_appliances{key=site,state=failed,value=ber} 1")
+}
+
+func TestARevokedApplianceIsNeitherOffNorLongBehind(t *testing.T) {
+	r := newRig(t)
+	r.add(appliance(fleet.Current, fleet.Off), nil)
+	// The last has been readmitted since the names were read.
+	for i, presence := range []fleet.State{fleet.Off, fleet.Unknown, fleet.Online} {
+		a := appliance(fleet.Behind, presence)
+		a.Agent, a.ReportObject, a.Since = fmt.Sprint("r", i), "status", time.Now().Add(-2*time.Hour)
+		r.appliances = append(r.appliances, a)
+		r.names.AddRevoked(a.Agent, "")
+	}
+	r.Count(t.Context())
+	r.serves("contacts", "contacts{state=off} 1", "contacts{state=online} 1", "contacts{state=revoked} 2")
+	r.serves("appliances", "appliances{state=behind} 2", "appliances{state=current} 1", "appliances{state=long_behind} 1")
 }
 
 func TestOnlyAnApplianceThatCouldHaveCaughtUpIsLongBehind(t *testing.T) {

@@ -1,6 +1,8 @@
 package adminapi
 
 import (
+	"bytes"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -32,6 +34,10 @@ func (a *API) hasLevel4(c *call.Call, feature string) bool {
 
 func labelPage(t *register.Table, call *pb.LabelsCall) *pb.LabelPage {
 	const perName = 4
+	page, places, size := &pb.LabelPage{Edition: t.Edition()}, map[label.Set]uint32{}, 0
+	if bytes.Equal(call.KnownEdition, page.Edition) {
+		return page
+	}
 	all := t.AllLabels(call.Prefix, call.After)
 	if len(call.Names) > 0 {
 		all = func(yield func(string, label.Set) bool) {
@@ -42,7 +48,6 @@ func labelPage(t *register.Table, call *pb.LabelsCall) *pb.LabelPage {
 			}
 		}
 	}
-	page, places, size := new(pb.LabelPage), map[label.Set]uint32{}, 0
 	for name, set := range all {
 		if size > maxPage {
 			page.More = true
@@ -52,6 +57,9 @@ func labelPage(t *register.Table, call *pb.LabelsCall) *pb.LabelPage {
 		if !found {
 			place, size = uint32(len(page.Sets)), size+len(set)+perName
 			places[set], page.Sets = place, append(page.Sets, string(set))
+		}
+		if t.IsRevoked(name) {
+			page.Revoked, size = append(page.Revoked, uint32(len(page.Names))), size+perName
 		}
 		page.Names, page.SetOf, size = append(page.Names, name), append(page.SetOf, place), size+len(name)+perName
 	}

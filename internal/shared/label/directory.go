@@ -9,9 +9,13 @@ import (
 
 // Directory has names with their labels, in about 12 bytes beside each name's own. The zero value is empty. Once it is filled, any goroutine may read it.
 type Directory struct {
-	names strings.Builder // These follow each other in rising order.
-	ends  []uint32
-	sets  []unique.Handle[Set]
+	// Edition is the cluster's mark of the state that the directory has. It is empty if that changed while it was read.
+	Edition string
+
+	names   strings.Builder // These follow each other in rising order.
+	ends    []uint32
+	sets    []unique.Handle[Set]
+	revoked []uint32 // These are places, in rising order.
 }
 
 // Add takes a name that comes after all that the directory has.
@@ -19,6 +23,18 @@ func (d *Directory) Add(name string, set Set) {
 	d.names.WriteString(name)
 	d.ends = append(d.ends, uint32(d.names.Len()))
 	d.sets = append(d.sets, unique.Make(set))
+}
+
+// AddRevoked is Add for a name that is revoked.
+func (d *Directory) AddRevoked(name string, set Set) {
+	d.revoked = append(d.revoked, uint32(d.Len()))
+	d.Add(name, set)
+}
+
+// IsRevoked reports whether a name is revoked.
+func (d *Directory) IsRevoked(name string) bool {
+	_, found := sort.Find(len(d.revoked), func(i int) int { return strings.Compare(name, d.name(int(d.revoked[i]))) })
+	return found
 }
 
 // Len is the number of names.

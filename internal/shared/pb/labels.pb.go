@@ -143,6 +143,7 @@ type LabelsCall struct {
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // rising
 	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	After         string                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	KnownEdition  []byte                 `protobuf:"bytes,4,opt,name=known_edition,json=knownEdition,proto3" json:"known_edition,omitempty"` // If this is still the edition, the page has no names.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +199,13 @@ func (x *LabelsCall) GetAfter() string {
 	return ""
 }
 
+func (x *LabelsCall) GetKnownEdition() []byte {
+	if x != nil {
+		return x.KnownEdition
+	}
+	return nil
+}
+
 // LabelPage has names that the register knows or that have labels, rising.
 type LabelPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -206,6 +214,8 @@ type LabelPage struct {
 	Sets          []string               `protobuf:"bytes,3,rep,name=sets,proto3" json:"sets,omitempty"`                        // each a label.Set
 	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`                       // The answer ends at the last name, and more may follow.
 	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`                   // of the last change of the access log that it goes by
+	Revoked       []uint32               `protobuf:"varint,6,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`          // the indexes of the names whose every certificate is revoked, rising
+	Edition       []byte                 `protobuf:"bytes,7,opt,name=edition,proto3" json:"edition,omitempty"`                  // This differs after any change that alters a page, and stays the same through renewals.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +285,20 @@ func (x *LabelPage) GetNumber() uint64 {
 	return 0
 }
 
+func (x *LabelPage) GetRevoked() []uint32 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *LabelPage) GetEdition() []byte {
+	if x != nil {
+		return x.Edition
+	}
+	return nil
+}
+
 var File_labels_proto protoreflect.FileDescriptor
 
 const file_labels_proto_rawDesc = "" +
@@ -287,18 +311,21 @@ const file_labels_proto_rawDesc = "" +
 	"\x06remove\x18\x03 \x03(\tR\x06remove\"L\n" +
 	"\aRelabel\x12-\n" +
 	"\x06labels\x18\x01 \x03(\v2\x15.ledgerlock.LabellingR\x06labels\x12\x12\n" +
-	"\x04seen\x18\x02 \x01(\x04R\x04seen\"P\n" +
+	"\x04seen\x18\x02 \x01(\x04R\x04seen\"u\n" +
 	"\n" +
 	"LabelsCall\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"x\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12#\n" +
+	"\rknown_edition\x18\x04 \x01(\fR\fknownEdition\"\xac\x01\n" +
 	"\tLabelPage\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x15\n" +
 	"\x06set_of\x18\x02 \x03(\rR\x05setOf\x12\x12\n" +
 	"\x04sets\x18\x03 \x03(\tR\x04sets\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x18\n" +
+	"\arevoked\x18\x06 \x03(\rR\arevoked\x12\x18\n" +
+	"\aedition\x18\a \x01(\fR\aeditionB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_labels_proto_rawDescOnce sync.Once

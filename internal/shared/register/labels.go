@@ -28,6 +28,16 @@ func (t *Table) Labels(name string) (set label.Set, known bool) {
 	return "", known
 }
 
+// Edition is the same in two tables only if Labels and IsRevoked say the same of every name. A renewal does not change it,
+// so it lasts where a large fleet's log grows every few seconds.
+func (t *Table) Edition() []byte { return t.edition[:] }
+
+// IsRevoked reports whether a name has been revoked, and has been neither readmitted nor replaced since.
+func (t *Table) IsRevoked(name string) bool {
+	r, _ := t.get(name)
+	return r.revoked > r.enrolled && (r.rights != 0 || !r.unsure)
+}
+
 // AllLabels yields the names that Labels knows, which start with a prefix and come after a name, in order.
 func (t *Table) AllLabels(prefix, after string) iter.Seq2[string, label.Set] {
 	// A simulated task can't run a coroutine, so the two trees are merged a piece at a time.
@@ -80,6 +90,7 @@ func (t *Table) applyLabels(change *pb.AccessChange) {
 
 func (t *Table) relabel(names []string, change func(label.Set) label.Set) {
 	changed := map[label.Set]unique.Handle[label.Set]{} // A fleet has few sets.
+	t.edited = true
 	for _, name := range names {
 		own, _ := t.Labels(name)
 		set, found := changed[own]

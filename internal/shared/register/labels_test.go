@@ -44,6 +44,21 @@ func TestAllLabelsMergesTheRegisterAndTheLabelledNames(t *testing.T) {
 	}
 }
 
+func TestARenewalKeepsTheEditionUnlessItsNameIsNew(t *testing.T) {
+	table, expires := NewTable(), int64(0)
+	changesEdition := func(name string, enrolled uint64) bool {
+		before := string(table.Edition())
+		expires++
+		terms := &pb.Enrolment{Names: []string{name}, Role: string(pki.Client), Enrolled: enrolled, Expires: expires}
+		table.Apply(&pb.AccessChange{Certified: []*pb.Certified{{Terms: terms}}})
+		return string(table.Edition()) != before
+	}
+	must.Equal(t, changesEdition("x", 0), true)
+	must.Equal(t, changesEdition("x", 0), false)
+	must.Equal(t, changesEdition("y", 0), true)
+	must.Equal(t, changesEdition("x", 7), true)
+}
+
 func TestALabelledNameIsStillVacant(t *testing.T) {
 	table := NewTable()
 	table.Apply(labelling("a=1", nil, "x"))

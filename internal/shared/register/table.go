@@ -1,6 +1,7 @@
 package register
 
 import (
+	"crypto/sha256"
 	"iter"
 	"maps"
 	"slices"
@@ -39,6 +40,10 @@ type Table struct {
 
 	// labels has those of each name that has any, even if it has no row.
 	labels *btreemap.BTreeMap[string, unique.Handle[label.Set]]
+	// edition is from the hash of the last change that may have added a name, revoked or readmitted one, or changed its labels.
+	// Whatever does so sets edited, which the end of Apply clears.
+	edition [16]byte
+	edited  bool
 
 	issuance
 	keys        *btreemap.BTreeMap[keyUnderCA, keyRow]
@@ -74,7 +79,7 @@ func (t *Table) Snapshot() *Table {
 	return &Table{
 		rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), unproven: t.unproven, replacing: t.replacing,
 		issuance: t.issuance, keys: t.keys.Clone(), renewedWith: t.renewedWith.Clone(), labels: t.labels.Clone(),
-		listed: t.listed.Clone(), open: t.open.Clone(), latestMillis: t.latestMillis,
+		listed: t.listed.Clone(), open: t.open.Clone(), latestMillis: t.latestMillis, edition: t.edition,
 	}
 }
 
@@ -196,6 +201,7 @@ func (t *Table) Add(e Entry) {
 		r.rights, r.enrolled, r.expires = t.intern(e.terms()), e.Enrolled, e.Expires.Unix()
 	}
 	t.set(e.Name, r)
+	t.edited = true
 }
 
 // Apply adds a change's entries.
@@ -215,6 +221,7 @@ func (t *Table) Apply(change *pb.AccessChange) {
 			if r, _ := t.get(name); revocation.Number > r.revoked {
 				r.revoked, r.unsure = revocation.Number, revocation.Unsure
 				t.set(name, r)
+				t.edited = true
 				if !revocation.Replaces {
 					t.endReplacements(name)
 				}
@@ -228,6 +235,10 @@ func (t *Table) Apply(change *pb.AccessChange) {
 			t.set(name, r)
 		}
 	}
+	if t.edited {
+		hash := sha256.Sum256(encode(change))
+		t.edition, t.edited = [16]byte(hash[:]), false
+	}
 }
 
 func (t *Table) enroll(terms *pb.Enrolment) {
@@ -239,6 +250,7 @@ func (t *Table) enroll(terms *pb.Enrolment) {
 		switch old, found := t.get(name); {
 		case !found:
 			t.set(name, fresh)
+			t.edited = true
 		case old.rights == fresh.rights && old.enrolled == fresh.enrolled: // It has been renewed.
 			old.expires = max(old.expires, fresh.expires)
 			t.set(name, old)

@@ -69,6 +69,34 @@ func TestOnlyAdminsChangeLabelsAndNoApplianceReadsThem(t *testing.T) {
 	must.Equal(t, c.labelsOf(appliance.Name), "site=ber")
 }
 
+func TestLabelsAreFetchedAgainOnlyOnceTheyHaveChanged(t *testing.T) {
+	c := newCluster(t)
+	k, last := c.officer(), new(label.Directory)
+	fetches := func(want bool) {
+		t.Helper()
+		next := get(k, func(ctx context.Context) (*label.Directory, error) { return k.RefreshLabels(ctx, last) })
+		must.Equal(t, next != last, want)
+		last = next
+	}
+	c.joinedAs("x")
+	fetches(true)
+	fetches(false)
+	before := c.currentMap().Access.Number
+	c.newToken(1)
+	must.Equal(t, c.currentMap().Access.Number > before, true)
+	fetches(false)
+	c.label(labelled("x", "site=ber"))
+	fetches(true)
+	c.joinedAs("y")
+	fetches(true)
+	must.Get(k.revoke("x").wait())
+	fetches(true)
+	must.Equal(t, fmt.Sprint(last.IsRevoked("x"), last.IsRevoked("y")), "true false")
+	must.Get(c.newNewcomer().join(c.tokenWith(replacing("x")), "x").wait())
+	fetches(true)
+	must.Equal(t, last.IsRevoked("x"), false)
+}
+
 func TestALateCopyOfALabelUndoesNothing(t *testing.T) {
 	c := newCluster(t)
 	c.label(labelled("x", "ring=0"))
