@@ -11,8 +11,6 @@ Independent use of 0.6 showed these. None lost a commit or gave a wrong verdict.
 | A repeated `restore --fetch` says only that `admin.toml` exists, and leaves `.fetching` | Kill it just after it has written that file. | The cluster is whole. |
 | A repaired replica keeps about 85 MB too much | A damaged store on a small disk, once in five runs | Not traced |
 | A deleted file keeps its space until a restart | Pebble's last sync of it fails on a full disk. | Fixed for ingested tables. Flushes and compactions are unchecked. |
-| A replacing token stays open although its command failed | `token create --replace` can't reach the record. | A restore would then end that appliance's key. |
-| A decommissioned appliance counts towards the alert for appliances that go off | Revoke one, and wait. | Not traced |
 
 ## Why a run of CI failed
 
