@@ -42,7 +42,7 @@ Entries from an offline `enroll` wait in the previous release's file, which is a
 
 ## Figures
 
-`benchmarks/names.sh`, with 1,000,000 random serial numbers and 200,000 revocations, on three nodes. All processes shared four cores of a busy machine. The current figures are in [scale.md](../docs/scale.md#a-million-names).
+`benchmarks/names.sh`, with 1,000,000 random serial numbers and 200,000 revocations, on three nodes. All processes shared four cores of a busy machine. [A later run](#a-million-names) follows.
 
 | | Before, at 600,000 | First run, load over 100 | Second run, load about 80 |
 |---|--:|--:|--:|
@@ -58,6 +58,21 @@ Entries from an offline `enroll` wait in the previous release's file, which is a
 
 The target is 0.5 s for one name. Only the prefix's check changed between the runs, so the other gains are the machine's.
 A node's start is mostly the B-tree: 2.4 µs for each random name, in `BenchmarkAMillionNames`. We did not try loading it in sorted order, or in the background.
+
+## A million names
+
+`benchmarks/names.sh` enrolls 1,000,000 random serial numbers on three nodes, and revokes 200,000. All processes shared three cores of a very busy machine. Each time is that of a whole command. This run is of an early build of 0.6, and was not repeated on the release.
+
+| Command | Time |
+|---|--:|
+| `enroll` or `revoke` of one name | 0.06 to 0.11 s |
+| `enroll` of one name whose prefix ends in a word, which is checked against all others | 0.3 to 0.4 s |
+| `record check`, with the record in a directory | 0.4 s |
+| `enroll --list` of 100,000, with their profiles | 34 to 39 s |
+| `revoke --list` of 200,000 | 14 s |
+| `clients`, in 77 MB of memory | 13 s |
+
+The access log takes 22 MB on each node and in each backup. A node took 350 MB of memory in all, 2.8 s to rejoin after a restart, and 4 s to fetch the whole log.
 
 ## What went wrong
 
