@@ -451,7 +451,7 @@ It was of `6f58867e`, before the patch for [starved fleets](starved-fleets.md), 
 **Every condition passed,** with 5,653,809 versions, and 99.2% of the answers came by datagram. A server passed 13,000 to 47,000 packets a second, so 15 are enough.
 
 - **Without faults p99 was 270 ms.** Two nodes lost 35 and 46% of their time, and the fleet's machines up to 55%. Nine of the 15 had a p99 of 39 to 42 ms from the same nodes, so the tail was made on the other six.
-- **An emergency rotation now costs each appliance a handshake,** since it drops every ticket. Its 15 s had a p99 of 6.5 s, and 1.3 s even on the best machine. Release 0.4's rehearsal had 46 ms.
+- **An emergency rotation now costs each appliance a handshake,** since it drops every ticket. Its 15 s had a p99 of 6.5 s, and 1.3 s even on the best machine. The rehearsal before, over TLS, had 46 ms.
 - The storm took 2.8 s after the cut, and 2.9 s after the real partition.
 - While the anchors waited for `resume`, nearly every appliance dialled: the nodes had 27,186 connections, where they usually have 79.
 - The replaced node took 53 s to be healthy. Its last copy came from a starved node.
