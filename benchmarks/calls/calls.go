@@ -11,8 +11,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 )
 
@@ -174,6 +176,15 @@ var libraryCalls = []call{
 		if err == nil && !v.Matches(f.contents) {
 			return errors.New("the contents differ")
 		}
+		return err
+	}},
+	{"Label, one name", false, func(ctx context.Context, f *fixture) error {
+		change := admin.LabelChange{Name: "calls", Set: map[string]string{"run": strconv.Itoa(rand.Int())}}
+		return errorOf(f.client.Admin().Label(ctx, []admin.LabelChange{change}, admin.LabelOptions{New: true}))
+	}},
+	{"Labels, of all names", false, func(ctx context.Context, f *fixture) error { return errorOf(f.client.Labels(ctx)) }},
+	{"CreateToken", false, func(ctx context.Context, f *fixture) error {
+		_, _, err := f.client.Admin().CreateToken(ctx, admin.TokenTerms{Read: []string{*prefix}, ExpiresIn: time.Minute})
 		return err
 	}},
 }

@@ -25,7 +25,7 @@ import (
 
 var (
 	binary      = flag.String("ledgerlock", "ledgerlock", "the `path` of the binary")
-	profilePath = flag.String("profile", "", "the cluster to call (default: a fresh one on this machine)")
+	profilePath = flag.String("profile", "", "an admin's, for a cluster that may get objects, a label and tokens (default: a fresh one on this machine)")
 	prefix      = flag.String("prefix", "calls/", "of the objects' names; the old retry repeats the first commit ever made there")
 	parent      = flag.String("dir", os.TempDir(), "where state directories go; on a real disk, the times include the client's fsync")
 	repeats     = flag.Int("n", 200, "how often to time a call with small contents; a tenth as often with large ones")
