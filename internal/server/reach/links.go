@@ -87,9 +87,10 @@ func (s *Links) needed() (links []*Link) {
 
 // TestAll tests every link that has not just passed a test, and returns the report after that.
 // A link whose test has not ended in time is reported as broken, since nothing shows that it works.
+// One that has failed its last test gets no stretched time-outs to pass the next. Waiting longer would mostly confirm what is known.
 func (s *Links) TestAll() *pb.LinkReport {
 	links, ended := s.needed(), s.env.Runtime.NewSignal()
-	owed := map[*Link]bool{}
+	owed, overdue := map[*Link]bool{}, false
 	s.mu.Lock()
 	for _, l := range links {
 		if l.state == resting {
@@ -98,7 +99,7 @@ func (s *Links) TestAll() *pb.LinkReport {
 		if l.startIfDue(); l.state != idle {
 			owed[l] = true
 			l.waiters = append(l.waiters, func() {
-				if delete(owed, l); len(owed) == 0 {
+				if delete(owed, l); len(owed) == 0 || overdue && !anyUnbroken(owed) {
 					ended.Notify()
 				}
 			})
@@ -106,10 +107,25 @@ func (s *Links) TestAll() *pb.LinkReport {
 	}
 	wait := len(owed) > 0
 	s.mu.Unlock()
-	if wait {
-		ended.Wait(s.env.Ctx, TestTimeouts*s.env.Timeout())
+	usual, stretched := TestTimeouts*s.env.Election, TestTimeouts*s.env.Timeout()
+	if wait && !ended.Wait(s.env.Ctx, usual) {
+		s.mu.Lock()
+		overdue, wait = true, anyUnbroken(owed)
+		s.mu.Unlock()
+		if wait && stretched > usual {
+			ended.Wait(s.env.Ctx, stretched-usual)
+		}
 	}
 	return s.report(owed)
+}
+
+func anyUnbroken(links map[*Link]bool) bool {
+	for l := range links {
+		if !l.Broken() {
+			return true
+		}
+	}
+	return false
 }
 
 // Report describes the links as their latest tests have found them. It never waits.

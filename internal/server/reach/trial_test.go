@@ -68,3 +68,29 @@ func TestTheMTUIsBlamedOnlyWhileSmallPacketsGetThrough(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALinkThatIsNotKnownToBeBrokenGetsStretchedTimeoutsForItsTest(t *testing.T) {
+	m := &pb.ClusterMap{Settings: control.DefaultSettings(), Nodes: []*pb.NodeInfo{{Id: 1, Name: "a"}, {Id: 2, Name: "b", Address: "b"}}}
+	world := machine.NewWorld(t, 1)
+	a, b := world.NewMachine("a"), world.NewMachine("b")
+	world.DropLarge(a, b, 4000)
+	b.Start(pki.Identity{Role: pki.Node, Name: "b"}, func(p *machine.Process) { answerPings(p, 9) })
+	a.Do(pki.Identity{Role: pki.Node, Name: "a"}, time.Minute, func(p *machine.Process) {
+		env := nodeenv.New(1, m, p, p, slog.New(slog.DiscardHandler))
+		defer env.Stop(nil)
+		env.LongestTurn = func() time.Duration { return time.Minute }
+		p.Go(env.MeasureLoad)
+		env.Sleep(env.Election)
+		links := reach.New(env)
+		for _, isKnown := range []bool{false, true} {
+			began := p.Elapsed()
+			broken := links.TestAll().GetBroken()
+			if len(broken) != 1 || !strings.HasSuffix(broken[0].Problem, "check the path's MTU") {
+				t.Errorf("the broken links are %v", broken)
+			}
+			if took := p.Elapsed() - began; took <= (reach.TestTimeouts+1)*env.Election != isKnown {
+				t.Errorf("the test took %v, and it is %t that the link was known to be broken", took, isKnown)
+			}
+		}
+	})
+}
