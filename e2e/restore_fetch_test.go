@@ -11,8 +11,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
 
@@ -141,4 +143,40 @@ func TestARehearsalsNodesFetchABackupOnceItIsSound(t *testing.T) {
 	drill := newShell(t, filepath.Join(dir, "admin.toml"))
 	drill.run(ok, "status", "--wait", patience.String())
 	drill.holds("config", "kept")
+}
+
+// The command is made to fail at its last rename, which the test then does. That is what a kill just after it would leave.
+func TestARestoreThatIsKilledOnceItsClusterIsWholeIsFinishedByARepeat(t *testing.T) {
+	t.Parallel()
+	c, saved, dir := start(t, local.Options{Nodes: 1, Shards: 1}), t.TempDir(), t.TempDir()
+	admin := c.admin()
+	admin.put("config", "kept")
+	admin.run(ok, "backup", "create", saved)
+	c.each(c.Nodes(), c.Kill)
+	ports := must(topology.ReservePorts(2))
+	defer ports.Release()
+	layout := fmt.Sprintf("development = true\n[[node]]\naddress = %q\n[[anchor]]\naddress = %q\n", ports.Addresses[0], ports.Addresses[1])
+	restore := []string{"restore", "--fetch", "--from", saved, "--dir", dir, "--root-keys", c.Path("node-1/root-keys"), "--topology", file(t, []byte(layout))}
+	restore = append(restore, "--confirm", admin.token(restore...))
+
+	made := filepath.Join(dir, profile.AdminFile)
+	newRegister := must(must(host.OpenDir(filepath.Join(dir, profile.RegisterDir))).Lock())
+	first := admin.spawn(restore...).willSay("the nodes' folders are ready")
+	serveAll(t, dir, "node-")
+	eventually(t, "it has begun to write", func() bool { return must(filepath.Glob(filepath.Join(dir, ".unfinished", "*"))) != nil })
+	check(t, os.Mkdir(made, 0o700))
+	check(t, newRegister.Close())
+	first.exits(failed).says("rename")
+	admin.run(failed, restore...).says("admin.toml exists already") // That is not the restore's own.
+	check(t, os.Remove(made))
+	check(t, os.Rename(filepath.Join(dir, ".unfinished", profile.AdminFile), made))
+
+	admin.run(ok, restore...).says("wait for these anchors")
+	if hidden := must(filepath.Glob(filepath.Join(dir, ".[a-z]*"))); len(hidden) > 0 {
+		t.Errorf("the restore has left %q", hidden)
+	}
+	serveAll(t, dir, "anchor-")
+	restored := newShell(t, made)
+	restored.run(ok, "status", "--wait", patience.String())
+	restored.holds("config", "kept")
 }

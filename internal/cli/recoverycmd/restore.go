@@ -89,9 +89,6 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 		return err
 	}
 	t, err := f.layout.Machines(cmd)
-	if err == nil {
-		err = deploy.MustBeFree(f.layout.AdminProfile())
-	}
 	if err != nil {
 		return err
 	}
@@ -105,6 +102,9 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 		} else if finished != nil {
 			return f.reportFinished(cmd, t, finished)
 		}
+	}
+	if err := deploy.MustBeFree(f.layout.AdminProfile()); err != nil {
+		return err
 	}
 	if cmd.Flags().Changed("contents-retention") {
 		f.options.ContentsRetention = new(f.layout.KeepContents.Duration())

@@ -108,6 +108,9 @@ func create(dir string, t *topology.Topology, machines []string, begin func(scra
 	if err == nil {
 		err = moveAll(scratch, dir, usable)
 	}
+	if err == nil && c.attempt != nil {
+		err = c.tidy()
+	}
 	if repeatable = err != nil && c.attempt != nil && !errors.Is(err, errUnfinishedReplaced); repeatable {
 		return nil, fmt.Errorf("%w. The cluster has been made: mend that, and repeat the command to finish it", err)
 	} else if err != nil {
@@ -192,8 +195,8 @@ type newCluster struct {
 	replacesAnchor bool
 	// attempt is set by a restore. It is noted once every file has been written, so one that is missing afterwards has been moved into place.
 	attempt *Attempt
-	// announce is set with it, and is called just before the folders appear.
-	announce func() error
+	// These are set with it. announce is called just before the folders appear, and tidy just after, while the attempt's note is still there.
+	announce, tidy func() error
 }
 
 func (c newCluster) issue(role pki.Role, name string) (*pki.Credentials, error) {
@@ -243,7 +246,9 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 // MustBeFree returns an error if anything is at a path.
 func MustBeFree(path string) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, fmt.Errorf("%s exists already, and a cluster's files are never replaced", path))
+		return cmp.Or(err, fmt.Errorf("%s %w", path, errExists))
 	}
 	return nil
 }
+
+var errExists = errors.New("exists already, and a cluster's files are never replaced")

@@ -67,13 +67,13 @@ func (r *Restore) Execute(ctx context.Context) error {
 	_, err := create(r.options.Dir, t, machines, func(scratch string) (newCluster, error) {
 		c.attempt = &Attempt{Tag: r.tag, Request: r.options.Request, Machines: machines, Rehearsal: r.Evidence.Rehearsal, Fetched: r.Fetched != nil}
 		c.announce = func() error { return c.attempt.announce(ctx, r.admin, r.record, r.options) }
+		c.tidy = func() error {
+			r.Close()
+			return os.RemoveAll(filepath.Join(r.options.Dir, fetchingDir))
+		}
 		err := r.prepare(ctx, &c, scratch)
 		return c, err
 	})
-	if err == nil && r.Fetched != nil {
-		r.Close()
-		err = os.RemoveAll(filepath.Join(r.options.Dir, fetchingDir))
-	}
 	return err
 }
 
@@ -355,12 +355,29 @@ func FinishRestore(ctx context.Context, admin *profile.Profile, rescuer *rescue.
 		record.AnyCA = o.UseReplacedCA
 	}
 	o.Dir = dir
-	if err := a.announce(ctx, admin, record, o); err != nil {
+	if err := a.appear(ctx, admin, record, o); err != nil {
 		return nil, err
 	}
+	for _, name := range []string{seedsDir, fetchingDir, unfinishedDir} { // The note goes last, so a repeat can finish this too.
+		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
+}
+
+// appear announces an interrupted attempt, and moves the rest of its files into place.
+// If its admin's profile is there, all that has been done, and the cluster may have served since.
+func (a *Attempt) appear(ctx context.Context, admin *profile.Profile, record *adminrecord.Record, o RestoreOptions) error {
+	scratch := filepath.Join(o.Dir, unfinishedDir)
 	moved := func(name string) bool { return MustBeFree(filepath.Join(scratch, name)) == nil }
-	if err := moveAll(scratch, dir, slices.DeleteFunc(slices.Concat(caFiles(), a.Machines, []string{profile.AdminFile}), moved)); err != nil {
-		return nil, err
+	if taken := MustBeFree(filepath.Join(o.Dir, profile.AdminFile)); errors.Is(taken, errExists) && moved(profile.AdminFile) {
+		return nil
+	} else if taken != nil {
+		return taken
 	}
-	return a, errors.Join(os.RemoveAll(scratch), os.RemoveAll(filepath.Join(dir, seedsDir)), os.RemoveAll(filepath.Join(dir, fetchingDir)))
+	if err := a.announce(ctx, admin, record, o); err != nil {
+		return err
+	}
+	return moveAll(scratch, o.Dir, slices.DeleteFunc(slices.Concat(caFiles(), a.Machines, []string{profile.AdminFile}), moved))
 }
