@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -65,13 +64,6 @@ func into(b *pebble.Batch) func(key, row []byte) {
 	return func(key, row []byte) { _ = b.Set(key, row, nil) }
 }
 
-type closedOnce struct {
-	vfs.File
-	close func() error
-}
-
-func (f closedOnce) Close() error { return f.close() }
-
 // ingest gives rows a file of their own. If they follow all others of their kind, it joins the last level.
 // So they are written once, where a batch's are copied, sorted, flushed and compacted.
 func (d *db) ingest(p *pebble.DB, all rows) error {
@@ -80,9 +72,6 @@ func (d *db) ingest(p *pebble.DB, all rows) error {
 	if err != nil {
 		return err
 	}
-	// Pebble leaves the file open if its last sync fails, and a full disk would then not get its space back.
-	file = closedOnce{file, sync.OnceValue(file.Close)}
-	defer file.Close()
 	// Syncing as it goes keeps the log's writes from waiting behind all of it.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: d.options.BytesPerSync})
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, p.TableFormat()))

@@ -3,6 +3,7 @@ package pebblefs
 import (
 	"bufio"
 	"errors"
+	"os"
 	"strings"
 	"sync"
 
@@ -24,7 +25,7 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	buffer := tableBuffers.Get().(*bufio.Writer)
 	buffer.Reset(f)
-	return &bufferedFile{f, buffer}, nil
+	return &bufferedFile{File: f, buffer: buffer}, nil
 }
 
 func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
@@ -32,27 +33,56 @@ func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 type bufferedFile struct {
 	vfs.File
 	buffer *bufio.Writer // This is nil once the file is closed.
+	// closed is then what every other call returns.
+	closed error
 }
 
-func (f *bufferedFile) Write(b []byte) (int, error) { return f.buffer.Write(b) }
-func (f *bufferedFile) Sync() error                 { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-func (f *bufferedFile) SyncData() error             { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *bufferedFile) Write(b []byte) (int, error) {
+	if f.buffer == nil {
+		return 0, f.closed
+	}
+	return f.buffer.Write(b)
+}
+
+func (f *bufferedFile) Sync() error     { return f.flushAnd(f.File.Sync) }
+func (f *bufferedFile) SyncData() error { return f.flushAnd(f.File.SyncData) }
 
 func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
+	err = f.flushAnd(func() (err error) {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, err
 }
 
-func (f *bufferedFile) Close() (err error) {
-	if f.buffer != nil {
-		err = f.buffer.Flush()
-		f.buffer.Reset(nil)
-		tableBuffers.Put(f.buffer)
-		f.buffer = nil
+// flushAnd closes a file that can't be synced. Pebble deletes such a table, but leaves it open, so a full disk would not get its space back.
+func (f *bufferedFile) flushAnd(sync func() error) error {
+	if f.buffer == nil {
+		return f.closed
 	}
-	return errors.Join(err, f.File.Close())
+	err := f.buffer.Flush()
+	if err == nil {
+		err = sync()
+	}
+	if err != nil {
+		_ = f.close(err) // The first failure is the one that counts.
+	}
+	return err
+}
+
+func (f *bufferedFile) Close() error {
+	if f.buffer == nil {
+		return f.closed
+	}
+	flushed := f.buffer.Flush()
+	return errors.Join(flushed, f.close(os.ErrClosed))
+}
+
+func (f *bufferedFile) close(cause error) error {
+	f.buffer.Reset(nil)
+	tableBuffers.Put(f.buffer)
+	f.buffer, f.closed = nil, cause
+	return f.File.Close()
 }
 
 // Incoming is a file that Pebble has yet to take over. One that a crash leaves is replaced by the next.
