@@ -60,7 +60,8 @@ The second row was a wrong guess: on shared cores, fetching gains little time. E
 | 14.9 GB, on tmpfs | `--fetch` | 28.4, 27.5, 25.4 | 525 to 587 | 1.00 to 1.01 | 506 to 548 | 1,591 to 1,637 |
 
 On one machine no folder is copied, so at the small size fetching saves disk, and hardly any time. On tmpfs the processors allow no less than 17 s for the large size, and the fetching took 22 to 25. On the disk, which all three nodes shared with the source, it took 78 s to write 50 GB. That ran only once, for lack of time.
-**A node's memory was then up to 1.6 GiB, which is above the manual's 1.5.** Go's collector has its default there, where a serving node sets it by its heap.
+**A node's memory was then up to 1.6 GiB, which is above the manual's 1.5.** Go's collector had its default there, which lets the heap grow to twice what is live. It now follows the same rule as in a serving node, which keeps a heap of up to 920 MiB live within 1,152.
+With a source of 2 GB on four busy cores, about 520 MiB was live, and the peak fell from 1,325 MiB to 1,256, in one run each. The large size was not run again.
 
 ## Checks
 

@@ -66,5 +66,6 @@ func awaitRestore(ctx context.Context, path string, f *folder.Folder) (started b
 		return false, explainListen(err, path)
 	}
 	log.Info("waiting for the command `ledgerlock restore --fetch`", "address", f.Listen)
+	defer limitGarbage(ctx)()
 	return n.Run(ctx)
 }

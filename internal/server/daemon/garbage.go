@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/node"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Go lets the garbage grow as large as the live heap, because a collection usually costs in proportion to that. But large
@@ -67,10 +68,9 @@ const loadTick, busyTicks = 100 * time.Millisecond, 50
 
 // followLoad keeps the collector and the scheduler in step with the node until ctx ends. It leaves alone what GOGC or GOMAXPROCS has set.
 func followLoad(ctx context.Context, v node.View) {
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	setsGarbage, setsThreads := os.Getenv("GOGC") == "", os.Getenv("GOMAXPROCS") == ""
+	garbage, setsThreads := newGarbageLimit(), os.Getenv("GOMAXPROCS") == ""
 	threads, busyFor := runtime.GOMAXPROCS(0), 0
-	for current, ticks := usualPercent, time.Tick(loadTick); ; {
+	for ticks := time.Tick(loadTick); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -82,11 +82,46 @@ func followLoad(ctx context.Context, v node.View) {
 		if setsThreads {
 			runtime.GOMAXPROCS(threadsFor(threads, busyFor > 0)) // This stops the process only if the number changes.
 		}
-		metrics.Read(heap)
-		percent := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), busyFor > 0, uint64(v.Connections()))
-		if setsGarbage && percent != current {
-			debug.SetGCPercent(percent)
-			current = percent
+		garbage.review(busyFor > 0, uint64(v.Connections()))
+	}
+}
+
+// limitGarbage keeps the collector in step with the heap of a node that has no clients yet. Its result ends that, and puts the usual limit back.
+func limitGarbage(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	garbage, reviews := newGarbageLimit(), host.NewGroup(host.Real)
+	reviews.Go(func() {
+		for host.Sleep(ctx, host.Real, loadTick) {
+			garbage.review(false, 0)
 		}
+	})
+	return func() {
+		cancel()
+		reviews.Wait()
+		garbage.set(usualPercent)
+	}
+}
+
+// garbageLimit is the collector's setting. It stays as it is if GOGC has given one.
+type garbageLimit struct {
+	heap    []metrics.Sample
+	given   bool
+	percent int
+}
+
+func newGarbageLimit() *garbageLimit {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	return &garbageLimit{heap: heap, given: os.Getenv("GOGC") != "", percent: usualPercent}
+}
+
+func (g *garbageLimit) review(busy bool, connections uint64) {
+	metrics.Read(g.heap)
+	g.set(garbagePercent(g.heap[0].Value.Uint64(), g.heap[1].Value.Uint64(), busy, connections))
+}
+
+func (g *garbageLimit) set(percent int) {
+	if !g.given && percent != g.percent {
+		debug.SetGCPercent(percent)
+		g.percent = percent
 	}
 }

@@ -1,7 +1,11 @@
 package daemon
 
 import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -29,4 +33,24 @@ func TestABusyNodeGetsRoomUpToALimit(t *testing.T) {
 	must.Equal(t, garbagePercent(320*mib, 20*mib, false, 0), 100)
 	must.Equal(t, garbagePercent(500*mib, 50*mib, true, 24), 100)
 	must.Equal(t, garbagePercent(2000*mib, 900*mib, true, 200_000), 100)
+}
+
+func TestANodeThatFetchesLimitsItsGarbageOnlyUntilItServes(t *testing.T) {
+	t.Setenv("GOGC", "")
+	defer debug.SetGCPercent(debug.SetGCPercent(usualPercent))
+	percent := func() uint64 {
+		setting := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		metrics.Read(setting)
+		return setting[0].Value.Uint64()
+	}
+	contents := make([]byte, 700<<20) // No page of it is touched.
+	runtime.GC()
+	stop := limitGarbage(t.Context())
+	for end := time.Now().Add(time.Minute); percent() == usualPercent && time.Now().Before(end); {
+		time.Sleep(loadTick)
+	}
+	must.Equal(t, percent() < usualPercent, true)
+	stop()
+	must.Equal(t, percent(), usualPercent)
+	runtime.KeepAlive(contents)
 }
