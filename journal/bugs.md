@@ -428,6 +428,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [paused-node-add-gives-the-word](bugs/paused-node-add-gives-the-word.md): A paused node add could give the word to a set that had come into use.
 - [removed-node-keeps-its-keys](bugs/removed-node-keeps-its-keys.md): A removed node's folder can pose as a node, and its signatures verify.
 - [removed-signer-survives-second-ca](bugs/removed-signer-survives-second-ca.md): A leaked node's signer survived a second replacement of the CA.
+- [repeat-of-whole-restore-refused](bugs/repeat-of-whole-restore-refused.md): A restore that was killed after its last rename could not be repeated.
 - [restore-during-rotates-wait](bugs/restore-during-rotates-wait.md): A restore shut out every joined appliance if keys ca rotate had still been waiting.
 - [restore-lets-retired-ca-back-in](bugs/restore-lets-retired-ca-back-in.md): A restore let a retired CA's joined profiles back in.
 - [restore-misses-old-nodes-after-ca-change](bugs/restore-misses-old-nodes-after-ca-change.md): `restore` missed running nodes whose certificates it could not verify.
@@ -601,6 +602,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [quick-call-redates-restored-cluster](bugs/quick-call-redates-restored-cluster.md): A restored cluster on slow disks took new dates, and refused reads meanwhile.
 - [restored-cluster-waits-for-quick-disks](bugs/restored-cluster-waits-for-quick-disks.md): A restored cluster does not begin to serve while its disks are very slow.
+- [status-waits-for-a-link-known-broken](bugs/status-waits-for-a-link-known-broken.md): `status` waited for a new test of a link that was known to be broken.
 
 ## `server/contact`
 
@@ -821,6 +823,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [options-bit-stops-shard](bugs/options-bit-stops-shard.md): One flipped bit in each store's OPTIONS file stopped the shard.
 - [passing-read-errors-delete-contents](bugs/passing-read-errors-delete-contents.md): Read errors that passed made a retention delete the contents of heads.
 - [prefix-displaces-readable-copy](bugs/prefix-displaces-readable-copy.md): A salvage that ended before a damaged record displaced a readable copy.
+- [put-off-compaction-keeps-its-space](bugs/put-off-compaction-keeps-its-space.md): A compaction that found no room kept the space of its table.
 - [reads-hang-on-leader-without-anchors](bugs/reads-hang-on-leader-without-anchors.md): A quiet leader that had lost its anchors kept the lead, and answered no read.
 - [rebuild-of-a-parent-misses-a-refusal](bugs/rebuild-of-a-parent-misses-a-refusal.md): A rebuild after a split could commit an ID that was closed.
 - [reclaim-hangs-on-damaged-table](bugs/reclaim-hangs-on-damaged-table.md): Reclaiming space never ended once a compaction had met a damaged table.

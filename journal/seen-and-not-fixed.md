@@ -4,13 +4,9 @@ Independent use of 0.6 showed these. None lost a commit or gave a wrong verdict.
 
 | What | How to see it | What we know |
 |---|---|---|
-| `status` gives no answer in 10 s through a node whose link to a peer drops large packets | `go test ./internal/testing/sim -run Replay -seed 510060`, at `e5177749` | The node knows that the link is broken. Through two other nodes the answer takes 5 s, and names it. |
 | A call stays `unknown` for its whole 20 s | A client has gone over to TLS, and TCP is cut just as UDP passes again. | Not traced |
 | A node's election time-out stretches to about 3 s | Another node is paused under load. | Not traced |
-| A node that fetches for a restore peaks at 1.6 GiB | `restore --fetch`, with 15 GB | The manual states 1.5 GiB for a node. |
-| A repeated `restore --fetch` says only that `admin.toml` exists, and leaves `.fetching` | Kill it just after it has written that file. | The cluster is whole. |
 | A repaired replica keeps about 85 MB too much | A damaged store on a small disk, once in five runs | Not traced |
-| A deleted file keeps its space until a restart | Pebble's last sync of it fails on a full disk. | Fixed for ingested tables. Flushes and compactions are unchecked. |
 
 ## Why a run of CI failed
 
