@@ -31,6 +31,8 @@ func (a *author) startArchiver() (stop func()) {
 	t, store := a.t, a.openArchive(a.Path(fixtureArchive))
 	a.ArchiveMarked = true
 	config := archive.Config{Runtime: host.Real, Store: store, Logger: slog.New(slog.DiscardHandler), Keep: time.Hour, PageBytes: 4 << 10}
+	a.Level4.ArchivePlace = a.Path(fixtureArchive)
+	config.Place = a.Level4.ArchivePlace
 	newClient(t, must(ledgerlock.LoadProfile(a.member("archiver").profile)), func(s *setup.Client) {
 		s.OnPool = func(pool *link.Pool, verifier *proof.Verifier) { config.Pool, config.Verifier = pool, verifier }
 	})

@@ -61,10 +61,12 @@ func (a *author) fleet() {
 	a.Fleet = &fleetFacts{Renewed: map[string][]byte{}}
 	a.enrollFleet()
 	a.renewFleet()
+	a.labelAndReplace()
+	a.takeATicket()
 	a.stopARollout()
 	a.followFleet()
 	a.Fleet.Answers = a.admin().saveAnswers(a.Path(""), ok,
-		"clients", "revocations", "token list", "issuer status", "quota", "retention", "log --admin",
+		"clients", "clients --by site", "revocations", "token list", "issuer status", "quota", "retention", "log --admin",
 		"rollouts list", "rollouts show "+a.Fleet.Rollout+" --list", "log store/a2/config", "log store/a2/status",
 		"verify $FIXTURE/fleet/verdict.json --ca $FIXTURE/ca.pem", "verify $FIXTURE/fleet/export.jsonl --ca $FIXTURE/ca.pem",
 		"verify $FIXTURE/fleet/export-with-contents.jsonl --ca $FIXTURE/ca.pem")

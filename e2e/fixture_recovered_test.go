@@ -26,6 +26,9 @@ type recoveredFacts struct {
 	// HasMachine is set from release 0.5 on, whose fixture also has
 	// the clients "machine", which has acknowledged the loss for its state directory alone, and "joined", which has renewed under the new CA.
 	HasMachine bool
+	// HasRecord is set from release 0.6 on, whose fixture also has the admins' record of all that,
+	// and "snapshot", a copy of the disk of "joined" from before the CA was replaced.
+	HasRecord bool
 }
 
 func TestRecoveredFixtures(t *testing.T) {
@@ -103,6 +106,8 @@ func makeRecoveredFixture(t *testing.T, archive string) {
 	check(t, os.WriteFile(c.fleetPath("factory.token"), []byte(token.Secret+"\n"), 0o600))
 	joined.joinsFleet("factory.token").exits(ok)
 	joined.run(ok, "acknowledge")
+	check(t, local.CopyDir(joined.disk, c.fleetPath("snapshot")))
+	known.HasRecord = true
 
 	admin.run(ok, "keys", "root", "use", c.giveRootKey(c.Nodes()...), "--timeout", patience.String())
 	admin.run(ok, "keys", "ca", "rotate")
@@ -164,6 +169,13 @@ func openRecoveredFixture(t *testing.T, archive string) {
 		machine.holds("loss/machine", "kept")
 		newShell(t, machine.profile).run(failed, "get", "loss/machine").says("acknowledge")
 		c.member("joined").holds("store/joined/note", "renewed")
+	}
+	if known.HasRecord {
+		c.member("snapshot").holds("store/joined/note", "renewed")
+		admin.run(ok, "record", "check")
+		if record := c.recordAt(c.Path("record")); record.Serving == "" || len(record.CAs) != 2 {
+			t.Errorf("the record says that %q serves, and has %d CAs", record.Serving, len(record.CAs))
+		}
 	}
 	witness := c.member("witness")
 	witness.run(failed, "get", "loss/config").says("accepted the loss of what followed version 1", "proof of version 2")

@@ -64,6 +64,9 @@ type facts struct {
 	HasGrowth, ArchiveMarked bool
 	// From then on too, every shard has banned this ID under the prefix "banned/".
 	Banned string
+	// These are set from release 0.6 on.
+	Level4    *level4Facts
+	Approvals *approvalFacts
 }
 
 type change struct {
@@ -96,9 +99,10 @@ func eachFixture(t *testing.T, dir string, open func(t *testing.T, archive strin
 const fixturePort = 7461
 
 // holdFixturePorts takes turns with other runs of the tests on this machine, by a UDP socket that serves as a lock.
+// Its port is the one before theirs, since a node takes datagrams on its own.
 func holdFixturePorts(t *testing.T) {
 	for t.Context().Err() == nil {
-		if hold, err := net.ListenPacket("udp", topology.PortsFrom(fixturePort, 1)[0]); err == nil {
+		if hold, err := net.ListenPacket("udp", topology.PortsFrom(fixturePort-1, 1)[0]); err == nil {
 			t.Cleanup(func() { _ = hold.Close() })
 			return
 		} else if !errors.Is(err, syscall.EADDRINUSE) {
@@ -183,6 +187,9 @@ func startFixture(t *testing.T, archive string) (c cluster, known facts, launche
 	if known.HasGrowth {
 		checkStoredGrowth(t, dir)
 	}
+	if known.Level4 != nil {
+		known.Level4.checkFiles(t, dir)
+	}
 	if known.Fleet != nil { // Only the old files can know this now.
 		checkOldFiles(t, dir)
 	}
@@ -266,6 +273,10 @@ func checkFixture(t *testing.T, archive string, upgrade func(cluster, *facts)) {
 	}
 	if known.Fleet != nil {
 		known.Fleet.check(c)
+		if known.Level4 != nil {
+			known.Level4.check(c)
+			known.Approvals.check(c)
+		}
 		if known.ArchiveMarked {
 			c.checkArchiveMark()
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,6 +36,9 @@ var newFixture = flag.String("fixture", "", "keep TestNewFixture's result in "+f
 func TestNewFixture(t *testing.T) {
 	long(t)
 	t.Parallel()
+	if _, err := exec.LookPath("ssh-keygen"); err != nil {
+		t.Skip("ssh-keygen is not installed")
+	}
 	inOwnNetwork(t, func() { makeAndOpen(t, fixtures, makeFixture, openFixture) })
 }
 
@@ -67,6 +71,7 @@ func makeFixture(t *testing.T, archive string) {
 	// Contents lie in three places: in the stores, in segments that the stores point to, and in the log alone.
 	a.round("stored")
 	a.reshape()
+	a.disownANode()
 	a.useGrowth()
 	a.ban()
 	awaitCheckpoint()
@@ -82,6 +87,7 @@ func makeFixture(t *testing.T, archive string) {
 	a.round("logged")
 	a.appliance()
 	a.commands()
+	a.approvals()
 	a.fleet()
 	stopArchiver := a.startArchiver()
 	a.put(a.writer, "site/1/config", []byte("after the archive's first segments"))

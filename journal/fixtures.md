@@ -14,3 +14,20 @@ A later release must open this one's data directories and state directory whole.
 | The generator rots between releases | Every test run makes a fixture, without the waits, and opens it |
 
 Certificates that never expire were the other option. That would have left untested what the operator of a long-stopped cluster has to do.
+
+## What release 0.6 added
+
+Each new format is checked by something that only its contents can explain.
+
+| Format | How the test knows that it was read |
+|---|---|
+| An agent's record during a trial | The agent was killed in its hook. Its hook now fails, and it must go back to the right directory. |
+| The approvals' floor in that record | A change from before a final one is committed again, and must be refused. |
+| A plan with selectors | A label has changed since, and the first wave must still have one object. |
+| A saved ticket | It lasts days, and a client that can't read it just shakes hands. So a client gets a clock that stands at the fixture's making, and must open a UDP socket first. |
+| Openers | No answer shows one, so the test reads the stopped stores. |
+| A record that began with 0.5's files | A cluster that 0.6 made has none. A third fixture has only that record, in 7 kB, where a whole upgraded cluster would take 700. |
+
+The lock between runs was a UDP socket on the first node's port. Since nodes take datagrams, that would have kept them from that node, so the lock has moved.
+
+Left out: the files of a `restore --fetch` that has not ended, which only the same release finishes, and the ticket keys' later use, since they end after eight days.
