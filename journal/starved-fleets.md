@@ -103,7 +103,6 @@ No test shows that a real client marks its dial. Only the runs above do. We have
 - The first 12 to 35 s. A `NewID` without a ping would remove a third of the first datagrams, but [needs another guard against a new floor](bugs/write-just-after-a-loss-stays-unknown.md).
 - A node that calls itself slow holds no dial back.
 - An emergency rotation at full load needs cores for a handshake from every client.
-- A client that has fallen back probes only beside a sound connection. So if TCP is cut just as UDP returns, its calls wait for TCP.
 
 ## The model of a full network
 

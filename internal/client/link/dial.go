@@ -48,6 +48,9 @@ func (p *Pool) runSearch(wake host.Signal) {
 		}
 		due := p.search.due()
 		wait := due - p.rt.Elapsed()
+		if wait <= 0 && p.probeInTurn() {
+			continue
+		}
 		if wait <= 0 {
 			p.startRound(first)
 			first, excused = false, false

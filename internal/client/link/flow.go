@@ -369,7 +369,7 @@ func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 		p.leaveDark()
 	}
 	if proves {
-		p.keepTicket()
+		p.noteProven()
 	}
 	g.wakeCalls()
 	p.judgeService(reply, now)

@@ -23,6 +23,8 @@ const (
 	probesPerDial = 7
 	// On a full network at least this many do.
 	probesPerDialIfFull = 3
+	// If datagrams did not pass before the outage, the dials have the larger share.
+	roundsPerProbe = 8
 	// A machine that has no route looks for one this often.
 	unroutedGap = 250 * time.Millisecond
 	// A kind of try that does not have the next turn leaves this much time for the other to take it.

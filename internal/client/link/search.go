@@ -106,6 +106,17 @@ func (s *search) due() time.Duration {
 	return due
 }
 
+// yieldsToProbe reports whether the turn that is due goes to a probe of an unproven path, and if so counts that try.
+// The first such turn follows a round that has brought no connection. The free tries are left to the dials.
+func (s *search) yieldsToProbe(now time.Duration) bool {
+	if s.dials%roundsPerProbe != 1 || s.pace.probes > 0 {
+		return false
+	}
+	s.pace.excuse()
+	s.pace.probed(now)
+	return true
+}
+
 // speculates reports whether another handshake may turn out to be needless.
 func (s *search) speculates() bool { return s.silent || s.handshakes() > 0 }
 

@@ -360,6 +360,32 @@ func (p *Pool) provePath(now time.Duration) time.Duration {
 	return wait
 }
 
+// probeInTurn gives the search's next turn to such a probe, if that is due, and reports whether it has.
+// Datagrams may pass again while TCP does not.
+func (p *Pool) probeInTurn() bool {
+	g, now := p.grams, p.rt.Elapsed()
+	if g == nil || g.ticket == nil || g.path.stage != unproven || !p.isSought() || !p.search.yieldsToProbe(now) {
+		return false
+	}
+	g.closeFlows()
+	g.address = p.otherAddress()
+	p.probe(p.ownFlow(), now)
+	p.wakeTender()
+	return true
+}
+
+// noteProven moves the calls that TLS has let down to a path that has just been proven.
+func (p *Pool) noteProven() {
+	if p.keepTicket(); p.lacksMain() {
+		if p.mainIsSilent() {
+			p.drop(p.main, errSilent)
+		}
+		p.inTouch()
+		p.release(nil)
+		p.wakeSearcher()
+	}
+}
+
 // closeProbe closes the socket of a probe that has had its time.
 func (p *Pool) closeProbe(now time.Duration) time.Duration {
 	g := p.grams

@@ -24,10 +24,12 @@ type uplink struct {
 	*machine.Process
 	unrouted   bool
 	losesDials bool
+	dials      int
 	handshakes int
 }
 
 func (u *uplink) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	u.dials++
 	if u.unrouted {
 		return nil, syscall.ENETUNREACH
 	}
@@ -182,5 +184,52 @@ func TestADialSpansTheLongGapsOfAnOutage(t *testing.T) {
 		}
 		c.RunFor(time.Minute)
 		k.commitsByDatagram()
+	}
+}
+
+func TestAClientThatHasGoneOverToTLSFindsUDPAgainOnceTCPIsCut(t *testing.T) {
+	for name, cut := range map[string]func(*machine.Pipe){
+		"silently":    func(p *machine.Pipe) { p.Hold() },
+		"with resets": (*machine.Pipe).Reset,
+	} {
+		for later, limit := range map[time.Duration]time.Duration{0: 3 * time.Second, 20 * time.Second: 15 * time.Second} {
+			t.Run(fmt.Sprint(name, " and ", later, " before"), func(t *testing.T) {
+				c := newCluster(t)
+				k := c.newTicketed()
+				u := k.restartOnUplink()
+				k.BlocksUDP = true
+				k.commitNext()
+				c.RunFor(time.Minute) // The probes in the background are rare by now.
+				u.losesDials = true
+				for _, pipe := range c.Pipes() {
+					if pipe.From == k.process {
+						cut(pipe)
+					}
+				}
+				w := begin(k.client, func(context.Context) (ledgerlock.Verdict, error) { return k.Put(k.process.Context(), object, nil) })
+				c.RunFor(later)
+				k.BlocksUDP = false
+				must.Equal(t, c.RunUntil(limit, func() bool { return w.done }), true)
+				must.Equal(t, w.result.Outcome, ledgerlock.Committed)
+			})
+		}
+	}
+}
+
+func TestAClientWithoutUDPThatIsCutOffKeepsToItsAllowance(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	u := k.restartOnUplink()
+	k.BlocksUDP = true
+	k.commitNext()
+	c.RunFor(time.Minute)
+	u.losesDials, u.dials = true, 0
+	c.Sever(k.Machine)
+	probes := 0
+	c.OnDatagram = func(*machine.Datagram) { probes++ }
+	k.readHead()
+	c.RunFor(5 * time.Minute)
+	if probes /= 2; probes > 13 || probes+u.dials > 100 { // A probe has the two datagrams of the commit that was lost.
+		t.Fatalf("it made %d probes and %d dials", probes, u.dials)
 	}
 }
