@@ -115,6 +115,8 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 			unreached = append(unreached, info.ID)
 		}
 		if p := j.lately(info.ID, now); p != nil {
+			p.stalls.add(p.worstStall)
+			p.worstStall = 0
 			p.roundTrips.add(p.worstTrip)
 			figure := beyond(p.roundTrips.figure, info.Distance)
 			if p.worstTrip = 0; p.roundTrips.added > 0 && (trip == 0 || figure < trip) {
@@ -171,6 +173,7 @@ func beyond(delay, distance time.Duration) time.Duration {
 //
 // Beside a broken link the quickest members may not make a majority, so it counts one more. It then also counts delays that
 // only come now and then: no other member can stand in while TCP repeats a lost packet, so an election would gain nothing.
+// That takes two stalls, since one may have been a pause of the peer, which breaks the link too.
 func (j *Judge) quorumTrip(others, unreached []uint32, now time.Duration) time.Duration {
 	isMember := func(id uint32) bool { return slices.Contains(others, id) }
 	broken := slices.ContainsFunc(unreached, isMember) || slices.ContainsFunc(others, func(id uint32) bool {
@@ -186,7 +189,7 @@ func (j *Judge) quorumTrip(others, unreached []uint32, now time.Duration) time.D
 		switch p := j.lately(id, now); {
 		case p == nil:
 		case broken:
-			trips = append(trips, p.roundTrips.suspected)
+			trips = append(trips, max(p.roundTrips.trusted, p.stalls.suspected))
 		default:
 			trips = append(trips, p.roundTrips.trusted)
 		}

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -310,4 +311,27 @@ func TestBesideABrokenLinkTheMajoritysTripCountsLostPackets(t *testing.T) {
 			t.Errorf("%s: the trip is %v, want %v", name, got, c.want)
 		}
 	}
+}
+
+// A paused peer wakes to a backlog of reports, and echoes ever younger ones until it has read them all.
+func TestOnePauseOfAPeerDoesNotLengthenTheMajoritysTrip(t *testing.T) {
+	const sound, paused = 1, 2
+	j, now := New(election), time.Second
+	observe := func(trips ...time.Duration) {
+		for _, trip := range trips {
+			now += interval
+			j.Hear(sound, &pb.HealthReport{SentUs: now.Microseconds(), EchoUs: (now - ms).Microseconds()}, now)
+			if trip != 0 {
+				j.Hear(paused, &pb.HealthReport{SentUs: now.Microseconds(), EchoUs: (now - trip).Microseconds()}, now)
+			}
+			j.Observe(now, quick, []Peer{{ID: sound}, {ID: paused, Unreached: true}}, [][]uint32{{sound, paused}})
+		}
+	}
+	observe(slices.Repeat([]time.Duration{ms}, windowSamples)...)
+	observe(make([]time.Duration, 30)...)
+	observe(3*time.Second, time.Second, 400*ms, ms)
+	must.Equal(t, j.MajorityTrip(), ms)
+
+	observe(0, 0, 0, 0, 0, 500*ms) // A second stall may well be followed by a third.
+	must.Equal(t, j.MajorityTrip(), 500*ms)
 }

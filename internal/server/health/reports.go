@@ -53,6 +53,12 @@ type peer struct {
 	roundTrips window
 	clock      clockRate
 
+	// One stall delays every report that is sent during it, each less than the one before. These count only the first of those.
+	worstStall time.Duration // This is of the current interval.
+	stalls     window
+	lastTrip   time.Duration
+	lastEchoAt time.Duration // This is when that trip ended.
+
 	// These are when the link from the peer, and the link to it, were last seen to be backlogged. They are 0 if it never was.
 	inboundAt, outboundAt time.Duration
 	// inboundSince is when that backlog of the link from the peer began. A report that comes between two long frames does not end it.
@@ -75,7 +81,13 @@ func (j *Judge) Hear(from uint32, report *pb.HealthReport, now time.Duration) (e
 	}
 	if report.EchoUs != 0 {
 		// The peer's clock has timed the hold, and its rate is only estimated. A trip that comes out below zero must still displace the old ones.
-		p.worstTrip = max(p.worstTrip, now-micros(report.EchoUs)-p.clock.byOwnClock(micros(report.HeldUs)), time.Microsecond)
+		sentAt := micros(report.EchoUs)
+		trip := max(now-sentAt-p.clock.byOwnClock(micros(report.HeldUs)), time.Microsecond)
+		p.worstTrip = max(p.worstTrip, trip)
+		if sentAt >= p.lastEchoAt || trip >= p.lastTrip {
+			p.worstStall = max(p.worstStall, trip)
+		}
+		p.lastTrip, p.lastEchoAt = trip, now
 	}
 	return report.EchoUs != 0
 }
