@@ -36,7 +36,7 @@ Changes 2 to 4 were measured only together. With all six, another such machine s
 
 So the goal of 1 s was met in three runs of four, and that of 100 ms for a planned stop in its one run. The least for a silent node is the client's two waits of 200 ms, which most of the slow calls took.
 **What stands in the way is a call that reaches a paused node just before it wakes.** It is lost in the full socket, or waits behind the stale calls there. The pong still asks for patience, so in the slow run its next copy left after 1.2 s.
-After a pause, one of the other nodes also stretched its election time-out to about 3 s. We did not trace that, and a second fault then would take as long.
+After a pause, one of the other nodes also stretched its election time-out to about 3 s. [That was traced later](#a-pause-stretched-the-peers-time-outs).
 
 **Pacing has a price.** Catching up now takes about as long as the absence, in place of a fifth of it, and the group has one copy fewer meanwhile. A second fault, or a planned stop, lifts the pace at once, but then finds more to send.
 The deputy also leads two shards for longer. So only a leader that is short of processor time paces, and never a follower that it would wait for.
@@ -203,3 +203,32 @@ At 20,000/s the slowest node was the one whose host took most, 16%. At 110,000/s
   A successor with two shards is near its limit there. We have not shown whether fewer moves would do better, since no two runs meet the same hosts. That needs slowness that can be replayed, as `machines.sh` makes it.
 - **A hot shard may make any node look slow,** and then keeps moving. Only a split spreads it. The warier forecast may have made that worse: the one run with it had worse hosts too, so that is open.
 - **Five anchors seem to set the rounds of 16 nodes.** At 20,000/s those synced 217 times a second, where 8 nodes synced 427 times, and p50 was 1.6 ms higher. We did not run them with two sets.
+
+## A pause stretched the peers' time-outs
+
+A trial build logged which of its three measures had stretched a time-out, under `benchmarks/failover.sh pause`. It was the round trip to a majority, in 3 of 10 runs on a busy machine, and as high as 874 ms.
+A pause fails the test of a link, and beside a broken link two late trips count as lost packets. One pause was meant to give only one. But the node wakes to a backlog of reports, and echoes ever younger ones until it has read them all.
+
+A trip that began before the last one ended, and is shorter, now counts as the rest of the same stall (`health/reports.go`). In four such runs with that, no trip was over 100 ms. Links that are slow all the time are measured as before.
+The paused node could instead have kept its echoes back after waking. But it does not know when its backlog ends, and a partition that heals leaves one too.
+
+## Do the moves make the tail?
+
+Two suspicions were left: that the warier forecast had taken a hot shard's p99 from 95 ms to 410, and that moves made the tail at half of saturation. [A trial build](the-tail-moves.patch) chose its judge by a variable.
+`benchmarks/machines.sh` ran each in turns on a quiet machine, with 8 nodes of one core, five anchors and a fleet of 18,000. They saturated at 90,000/s. Each figure is the p99 of one run of 14 s, in ms. No answer was wrong.
+
+| Load | Stopped in bursts | As shipped | Before the warier forecast | No node is ever slow |
+|---|---|--:|--:|--:|
+| 30,000/s, half of it on two shards of one node | Nothing | 29 | 29 | 29 |
+| | An anchor, for 40 to 45% of its time | 28, 29 | 28, 29 | |
+| | Each node in turn, for 15 to 40% of 3 s | 109, 56 | 55, 67 | 49 |
+| 45,000/s, even | Nothing | 29, and no move | | |
+| | One node, for 30 to 40% | 36 | | 48 |
+| | Each node in turn, as above | 45, 64 | | 44, 44 |
+
+- **The warier forecast is not the cause.** Both forms made the same moves, and no hot shard went round by itself.
+- **A move pays if the slowness lasts, and costs if it wanders.** Until its clients have followed, a shard's calls pass through the slow node and its successor. One such node held them for 35 ms, where it had taken 20 as their leader.
+  Nodes that had long been well again were still on probation, so two hot shards ended on one node.
+
+**The question for separate machines:** which of the two do real hosts do, and is the tail at half of saturation the moves', or that of the load's own machines? Every earlier run had one of those that lost 14 to 38% of its time, and we never looked at each part's p99.
+Only such hosts can tell. It takes the 8 nodes of the goal, with the judges in turns.
