@@ -4,7 +4,6 @@ Independent use of 0.6 showed these. None lost a commit or gave a wrong verdict.
 
 | What | How to see it | What we know |
 |---|---|---|
-| A node's election time-out stretches to about 3 s | Another node is paused under load. | Not traced |
 | A repaired replica keeps about 85 MB too much | A damaged store on a small disk, once in five runs | Not traced |
 
 ## Why a run of CI failed
