@@ -23,7 +23,7 @@ type task struct {
 	waiting bool
 	// readsEnd is when the reads that it has made are over. It does not run again before that.
 	readsEnd time.Duration
-	ctx      context.Context // of its wait, if that can end
+	done     <-chan struct{} // This is that of its wait's context.
 }
 
 // errKilled is the panic that unwinds the tasks of a killed process.
@@ -85,9 +85,7 @@ func (w *World) wait(ctx context.Context, timeout time.Duration) {
 		panic("only a task can wait")
 	}
 	if !t.process.dead {
-		if t.waiting = true; ctx.Done() != nil {
-			t.ctx = ctx
-		}
+		t.waiting, t.done = true, ctx.Done()
 		if timeout != host.Forever {
 			w.schedule(&t.timer, timeout+w.taskTime()-w.now)
 		}
@@ -122,7 +120,7 @@ func (w *World) wake(t *task) {
 		return
 	}
 	w.cancel(&t.timer)
-	if t.waiting, t.ctx = false, nil; w.Chance(w.SlowChance) {
+	if t.waiting, t.done = false, nil; w.Chance(w.SlowChance) {
 		w.schedule(&t.timer, w.Between(time.Microsecond, w.SlowFor))
 	} else {
 		w.ready(t)
@@ -130,16 +128,21 @@ func (w *World) wake(t *task) {
 }
 
 func (w *World) ready(t *task) {
-	t.waiting, t.ctx = false, nil
+	t.waiting, t.done = false, nil
 	w.runnable = append(w.runnable, t)
 }
 
 func (w *World) wakeCancelled() (found bool) {
 	for _, p := range w.processes {
 		for _, t := range p.tasks {
-			if t.ctx != nil && t.ctx.Err() != nil {
+			if t.done == nil {
+				continue
+			}
+			select { // Err would be an atomic load, which is slow under the race detector.
+			case <-t.done:
 				w.wake(t)
 				found = true
+			default:
 			}
 		}
 	}
@@ -154,7 +157,7 @@ func (w *World) unwind() {
 		for len(p.tasks) > 0 {
 			t := p.tasks[len(p.tasks)-1]
 			w.cancel(&t.timer)
-			t.waiting, t.ctx = false, nil
+			t.waiting, t.done = false, nil
 			w.run(t)
 		}
 		p.Stop()
