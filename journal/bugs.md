@@ -196,6 +196,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [roots-hold-locks-agent-out](bugs/roots-hold-locks-agent-out.md): A hold by root shut another user's agent out of its recovery folder.
 - [status-shows-wrong-applied-version](bugs/status-shows-wrong-applied-version.md): `fleet status` gave an earlier applied version, or none.
 - [taken-back-version-passes-wave](bugs/taken-back-version-passes-wave.md): A version that the agent had taken back still counted as applied.
+- [torn-mirror-passes-without-checksum](bugs/torn-mirror-passes-without-checksum.md): The agent took a torn mirror for a record with no checksum.
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
 - [uninstalled-lost-version-blocks-head](bugs/uninstalled-lost-version-blocks-head.md): After the loss of a version that its file never had, the agent refused the surviving head.
 - [unwritable-report-hides-failure](bugs/unwritable-report-hides-failure.md): An agent that could not write its report still vouched for it.

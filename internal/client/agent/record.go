@@ -35,6 +35,8 @@ type stored struct {
 	Serial uint64 `json:"serial,omitzero"`
 	record
 	legacy
+	// hasChecksum is set by readRecord.
+	hasChecksum bool
 }
 
 const (
@@ -160,7 +162,9 @@ func readRecord(path string) (s stored, err error) {
 		return stored{}, err
 	}
 	err = json.Unmarshal(data, &s)
-	switch body, _, hasChecksum := bytes.Cut(data, []byte(checksumField)); {
+	body, _, hasChecksum := bytes.Cut(data, []byte(checksumField))
+	s.hasChecksum = hasChecksum
+	switch {
 	case hasChecksum && !bytes.Equal(bytes.TrimSpace(data), withChecksum(body)):
 		return stored{}, fmt.Errorf("%w: %s", errDamaged, path)
 	case s.Format > format:
@@ -267,12 +271,14 @@ func (t *target) mirrorSize() int {
 	return int(info.Size())
 }
 
-// loadMirror returns the zero record if there is no sound mirror.
-func (t *target) loadMirror() (s stored) {
+// loadMirror returns the zero record if there is no sound mirror. Every release has given its mirrors a checksum, so one without is torn.
+func (t *target) loadMirror() stored {
 	if t.mirrorSize() > 0 {
-		s, _ = readRecord(t.mirrorFile())
+		if s, _ := readRecord(t.mirrorFile()); s.hasChecksum {
+			return s
+		}
 	}
-	return s
+	return stored{}
 }
 
 // saveMirror leaves the record of an install enough room for the trial's failure.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -47,4 +48,21 @@ func TestRootsCopyIsNotTheStateDirectorysUsers(t *testing.T) {
 	must.Equal(t, string(file.findCopies()[sum]), "secret")
 	must.Do(os.Chown(path, user, user))
 	must.Equal(t, file.findCopies()[sum] == nil, true)
+}
+
+// A write in place may leave any start of the new record before the rest of the old. Some such mixes are valid JSON, with no checksum.
+func TestAMirrorThatIsTornAtAnyByteIsNeverAMix(t *testing.T) {
+	kept := must.Get(findTarget(t.TempDir() + "/config"))
+	r := &records{cluster: "cluster", object: "config", kept: &kept}
+	must.Do(os.Mkdir(kept.folder(), folderMode))
+	r.serial++
+	old := append(r.encode(record{Epoch: 1}), "            "...)
+	r.serial++
+	next := r.encode(record{Epoch: 1, Runs: 1})
+	for torn := range len(next) - 1 {
+		must.Do(os.WriteFile(kept.mirrorFile(), slices.Concat(next[:torn], old[torn:]), 0o600))
+		if s := kept.loadMirror(); s.Serial > 0 && (s.record.Epoch != 1 || s.Runs != int(s.Serial-1)) {
+			t.Errorf("torn after %d bytes, it is read as %+v", torn, s.record)
+		}
+	}
 }
