@@ -23,9 +23,12 @@ import (
 const (
 	// abortMarks is how many places proof.AbortMark has. It is in the first whose shard still takes the ID, which one with a loss does not.
 	abortMarks = 32
-	// A commit waits for a new look at the marks once so many have started since the last, or so much time has passed.
+	// A commit waits for a new look at the marks once so many have started since the last one began, or so much time has passed.
 	commitsPerLook = 1024
 	lookLasts      = time.Second
+	// At full speed, looks overlap, so that one has ended before the commits that the last has allowed run out.
+	commitsPerEarlyLook = 256
+	earlyLooks          = commitsPerLook / commitsPerEarlyLook
 	// lookEvery is how often a run looks between two commits, so that few have to wait.
 	lookEvery = 100 * time.Millisecond
 )
@@ -54,15 +57,17 @@ type abortWatch struct {
 
 	mu      sync.Mutex
 	parts   []string      // These prefixes have been aborted by themselves.
-	looking bool          // One goroutine looks, and the others wait for it.
-	waiting []host.Signal // These are notified when that look has ended.
-	// left counts the commits that may start before the next look at all the marks. The plan's own is due again at until.
-	left  int
+	looks   int           // These are under way.
+	waiting []host.Signal // These are notified when any of them ends.
+	// started counts the commits, and lookedAt is what it was when the last look at all the marks began.
+	// Invariant: started <= allowed, which is commitsPerLook more than had started when such a look began that has succeeded.
+	started, lookedAt, allowed int
+	// until is when the plan's own mark is due again.
 	until time.Duration
 }
 
 func (f Fleet) newAbortWatch(p *plan) *abortWatch {
-	w := &abortWatch{Fleet: f, plan: p, left: commitsPerLook}
+	w := &abortWatch{Fleet: f, plan: p, allowed: commitsPerLook}
 	w.aborted.Store(p.aborted)
 	return w
 }
@@ -78,61 +83,71 @@ func (w *abortWatch) covers(object string) bool {
 func (w *abortWatch) admit(ctx context.Context, object string) error {
 	for !w.covers(object) {
 		w.mu.Lock()
-		left, busy := w.left, w.looking
+		left := w.allowed - w.started
 		if left > 0 && w.Runtime.Elapsed() < w.until {
-			w.left--
+			w.started++
 			w.mu.Unlock()
 			return nil
 		}
-		looked := w.Runtime.NewSignal()
-		if busy {
-			w.waiting = append(w.waiting, looked)
-		}
-		w.looking = true
-		w.mu.Unlock()
-		if !busy {
-			if err := w.renew(ctx, object, left == 0); err != nil {
+		if w.looks == 0 {
+			look := w.beginLook(object, left == 0)
+			w.mu.Unlock()
+			if err := look(ctx); err != nil {
 				return err
 			}
-		} else if !looked.Wait(ctx, host.Forever) {
+			continue
+		}
+		looked := w.Runtime.NewSignal()
+		w.waiting = append(w.waiting, looked)
+		w.mu.Unlock()
+		if !looked.Wait(ctx, host.Forever) {
 			return context.Cause(ctx)
 		}
 	}
 	return errAborted
 }
 
-// lookAhead comes just after a commit has started. If it fails, a later admit meets the same error.
-func (w *abortWatch) lookAhead(ctx context.Context) {
+// lookAhead comes just after a commit has started, and makes a look if one is due. If that fails, a later admit meets the same error.
+func (w *abortWatch) lookAhead(ctx context.Context, object string) {
 	w.mu.Lock()
-	due := !w.looking && w.Runtime.Elapsed() > w.until-lookLasts+lookEvery
-	w.looking = w.looking || due
+	byCount := w.started-w.lookedAt >= commitsPerEarlyLook && w.looks < earlyLooks
+	byTime := w.looks == 0 && w.Runtime.Elapsed() > w.until-lookLasts+lookEvery
+	if !byCount && !byTime {
+		w.mu.Unlock()
+		return
+	}
+	look := w.beginLook(object, byCount)
 	w.mu.Unlock()
-	if due {
-		_ = w.renew(ctx, "", false)
+	_ = look(ctx)
+}
+
+// beginLook needs the lock, and its result must be called without that. It looks for the plan's mark, and perhaps for those of
+// the parts that have an object, and then lets more commits start. A mark may be set while it looks, so it counts those from now.
+func (w *abortWatch) beginLook(object string, withParts bool) func(context.Context) error {
+	w.looks++
+	if !withParts {
+		return func(ctx context.Context) error { return w.endLook(w.look(ctx), 0) }
+	}
+	w.lookedAt = w.started
+	allows := w.started + commitsPerLook
+	return func(ctx context.Context) error {
+		return w.endLook(w.sideBySide(ctx, w.look, func(ctx context.Context) error { return w.lookForParts(ctx, object) }), allows)
 	}
 }
 
-// renew looks for the plan's mark, and perhaps for those of the parts that have an object, and then lets more commits start.
-func (w *abortWatch) renew(ctx context.Context, object string, withParts bool) error {
-	var err error
-	if withParts {
-		err = w.sideBySide(ctx, w.look, func(ctx context.Context) error { return w.lookForParts(ctx, object) })
-	} else {
-		err = w.look(ctx)
-	}
+// endLook wakes the commits that wait, and returns the look's error.
+func (w *abortWatch) endLook(err error, allows int) error {
 	now := w.Runtime.Elapsed()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, looked := range w.waiting {
 		looked.Notify()
 	}
-	if w.looking, w.waiting = false, nil; err != nil {
-		return err
+	w.looks, w.waiting = w.looks-1, nil
+	if err == nil {
+		w.allowed, w.until = max(w.allowed, allows), now+lookLasts
 	}
-	if w.until = now + lookLasts; withParts {
-		w.left = commitsPerLook
-	}
-	return nil
+	return err
 }
 
 // sideBySide has the result of doing first and then, unless that fails, second. A run's commits wait for a look, so each round trip counts.
@@ -159,9 +174,9 @@ func (w *abortWatch) lookForParts(ctx context.Context, object string) error {
 			return nil
 		}
 		marked, err := w.hasMark(ctx, partMark(prefix, w.plan.id), w.plan.id)
-		if marked {
-			w.mu.Lock()
-			defer w.mu.Unlock()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if marked && !slices.Contains(w.parts, prefix) {
 			w.parts = append(w.parts, prefix)
 		}
 		return err

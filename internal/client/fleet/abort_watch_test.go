@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -86,6 +87,45 @@ func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 			}
 		})
 	}
+}
+
+// stoppedClock lets no look fall due by time.
+type stoppedClock struct{ host.Runtime }
+
+func (stoppedClock) Elapsed() time.Duration { return 0 }
+
+// lateMarks calls a function once, between finding that there is no mark and saying so.
+type lateMarks struct {
+	*abortableFleet
+	meanwhile atomic.Pointer[func()]
+}
+
+func (f *lateMarks) Lookup(ctx context.Context, object string, id proof.ID) (Answer, error) {
+	a, err := f.abortableFleet.Lookup(ctx, object, id)
+	if meanwhile := f.meanwhile.Swap(nil); meanwhile != nil {
+		(*meanwhile)()
+	}
+	return a, err
+}
+
+func TestCommitsGoOnDuringALookAndCountFromItsStart(t *testing.T) {
+	c := &lateMarks{abortableFleet: &abortableFleet{largeFleet: newLargeFleet()}}
+	w := Fleet{Client: c, Runtime: stoppedClock{host.Real}}.newAbortWatch(&plan{id: largeFleetID, prefix: siteName(0)})
+	admit := func(most int) (n int) {
+		for n < most && w.admit(t.Context(), siteName(0)) == nil {
+			n++
+		}
+		return n
+	}
+	must.Equal(t, admit(commitsPerEarlyLook), commitsPerEarlyLook)
+	during := 0
+	c.meanwhile.Store(new(func() {
+		must.Get(c.Resolve(t.Context(), proof.PlanRoot(largeFleetID), largeFleetID))
+		during = admit(100)
+	}))
+	w.lookAhead(t.Context(), siteName(0))
+	must.Equal(t, during, 100)
+	must.Equal(t, during+admit(2*commitsPerLook), commitsPerLook)
 }
 
 func TestARunNeedsWavesIfTheirMarkMayBeLost(t *testing.T) {

@@ -23,7 +23,7 @@ const (
 	planFormat = pb.PlanFormat
 	// maxUnpacked bounds a page before it is compressed, so that it fits an object however badly it compresses.
 	maxUnpacked = proof.MaxContents - 4<<10
-	// pagesAtOnce is how many pages are unpacked side by side. No call is under way meanwhile.
+	// pagesAtOnce is how many pages are unpacked, or being unpacked, at a time.
 	pagesAtOnce = 4
 	// maxMessage bounds a plan's message, in bytes.
 	maxMessage = 4 << 10
@@ -147,6 +147,12 @@ func (p *pages) add(e entry) {
 	p.open, p.size = append(p.open, encoded), p.size+len(encoded)+len(",")
 }
 
+func (p *pages) addAll(entries []entry) {
+	for _, e := range entries {
+		p.add(e)
+	}
+}
+
 // flush ends a page. It comes after the last add.
 func (p *pages) flush() {
 	if len(p.open) > 0 {
@@ -155,27 +161,41 @@ func (p *pages) flush() {
 	p.open, p.size = nil, 0
 }
 
+// all unpacks the next few pages while the caller works on one.
 func (p *pages) all() iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for some := range slices.Chunk(p.packed, pagesAtOnce) {
-			for _, entries := range p.unpackAll(some) {
-				for _, e := range entries {
-					if e.Object = p.prefix + e.Object; !yield(e) {
-						return
-					}
+		var ahead []*unpacking
+		defer func() {
+			for _, u := range ahead {
+				u.Wait()
+			}
+		}()
+		for rest := p.packed; len(rest)+len(ahead) > 0; {
+			for ; len(rest) > 0 && len(ahead) < pagesAtOnce; rest = rest[1:] {
+				ahead = append(ahead, p.startUnpacking(rest[0]))
+			}
+			next := ahead[0]
+			ahead = slices.Delete(ahead, 0, 1)
+			next.Wait()
+			for _, e := range next.entries {
+				if e.Object = p.prefix + e.Object; !yield(e) {
+					return
 				}
 			}
 		}
 	}
 }
 
-func (p *pages) unpackAll(packed [][]byte) [][]entry {
-	entries, unpacking := make([][]entry, len(packed)), host.NewGroup(p.rt)
-	for i := range packed {
-		unpacking.Go(func() { entries[i], _ = unpack[[]entry](packed[i]) }) // Each page was checked when it was read.
-	}
-	unpacking.Wait()
-	return entries
+// unpacking has a page's entries once Wait has returned.
+type unpacking struct {
+	*host.Group
+	entries []entry
+}
+
+func (p *pages) startUnpacking(packed []byte) *unpacking {
+	u := &unpacking{Group: host.NewGroup(p.rt)}
+	u.Go(func() { u.entries, _ = unpack[[]entry](packed) }) // Each page was checked when it was read.
+	return u
 }
 
 type envelope[T any] struct {

@@ -19,7 +19,7 @@ func TestPagesFitAnObjectAndKeepEveryEntry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := &pages{rt: host.Real, prefix: "site/"}
 			var want []entry
-			for i := 0; len(p.packed) < 3; i++ {
+			for i := 0; len(p.packed) <= pagesAtOnce; i++ {
 				object := fmt.Sprintf("site/%07d%s", i, suffix)
 				want = append(want, entry{Object: object, Start: proof.Version(i), Digest: sha256.Sum256([]byte(object))})
 				p.add(want[i])
@@ -32,6 +32,34 @@ func TestPagesFitAnObjectAndKeepEveryEntry(t *testing.T) {
 			must.Equal(t, slices.Equal(slices.Collect(p.all()), want), true)
 		})
 	}
+}
+
+func TestAmendingKeepsEveryEntryOfEveryBatchInOrder(t *testing.T) {
+	listed := &pages{rt: host.Real}
+	var want []entry
+	for i := range 2*batchSize + 1 {
+		listed.add(entry{Object: siteName(i)})
+		want = append(want, entry{Object: siteName(i), Start: 1})
+	}
+	listed.flush()
+	p := planner{Fleet: Fleet{Runtime: host.Real}, Rollout: Rollout{Progress: func(Counts) {}}}
+	amended := must.Get(p.amend(t.Context(), listed, func(_ context.Context, e *entry, _ *sweep) error {
+		e.Start++
+		return nil
+	}))
+	must.Equal(t, slices.Equal(slices.Collect(amended.all()), want), true)
+}
+
+func TestNamedEntriesKeepEveryFieldAndTheirOrder(t *testing.T) {
+	want := []entry{
+		{Object: "c", Start: 3, Ring: 2},
+		{Object: "a", Start: 1, Digest: proof.Hash{1}, Skip: skipHotfix, Author: "x", Doubtful: true},
+		{Object: "b", Skip: skipLater},
+	}
+	named := newNamedEntries([]string{"c", "a", "b"})
+	named.set(0, want[0])
+	named.set(1, want[1])
+	must.Equal(t, slices.Equal(slices.Collect(named.all), want), true)
 }
 
 // listing is a client that only lists.

@@ -12,6 +12,7 @@ import (
 	"unicode"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -186,15 +187,21 @@ func (f Fleet) listObjects(ctx context.Context, prefix string, each func(head He
 // amend returns the entries as a function has changed them, which may read contents.
 func (p planner) amend(ctx context.Context, listed *pages, change func(context.Context, *entry, *sweep) error) (*pages, error) {
 	entries := &pages{rt: p.Runtime, prefix: p.Prefix}
+	var amended []entry // These are packed during the next batch's calls.
 	for before, batch := range batches(listed.all(), batchSize) {
+		packing := host.NewGroup(p.Runtime)
+		if len(amended) > 0 {
+			packing.Go(func() { entries.addAll(amended) })
+		}
 		s := p.contentsSweep(func(done int) { p.Progress(Counts{Planned: before + done}) })
-		if err := s.run(ctx, len(batch), func(ctx context.Context, i int) error { return change(ctx, &batch[i], s) }); err != nil {
+		err := s.run(ctx, len(batch), func(ctx context.Context, i int) error { return change(ctx, &batch[i], s) })
+		packing.Wait()
+		if err != nil {
 			return nil, err
 		}
-		for _, e := range batch {
-			entries.add(e)
-		}
+		amended = append(amended[:0], batch...)
 	}
+	entries.addAll(amended)
 	entries.flush()
 	return entries, nil
 }

@@ -282,7 +282,7 @@ func (r *revert) putBack(ctx context.Context, object string, at step, earlier []
 		answered(Answer{}, err)
 	default:
 		r.Client.PutAt(ctx, object, r.plan.id, at.version, earlier, answered)
-		r.aborts.lookAhead(ctx)
+		r.aborts.lookAhead(ctx, object)
 	}
 }
 

@@ -325,7 +325,7 @@ func (r *run) commitBatch(ctx context.Context, batch []target) error {
 			return err
 		}
 		s := r.sweep(maxCalls, r.progress)
-		s.rate, s.due, s.starters = r.Rate, r.due, sealers
+		s.rate, s.due, s.starters = r.Rate, r.due, sealers+earlyLooks
 		err = r.decideAll(ctx, s, committing, r.commit)
 		if r.due = s.due; !errors.Is(err, errAborted) {
 			return err
@@ -358,7 +358,7 @@ func (r *run) commit(ctx context.Context, t target, done func(Answer, error)) {
 		return
 	}
 	r.Client.PutAt(ctx, t.Object, r.ID, t.Start, contents, done)
-	r.aborts.lookAhead(ctx)
+	r.aborts.lookAhead(ctx, t.Object)
 }
 
 // report counts a target's last answer in this run.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"iter"
 	"slices"
+	"unique"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -145,12 +146,51 @@ func (r *run) chooseTargets(ctx context.Context) error {
 	return err
 }
 
+// namedEntries has an entry for each of some objects, in their order. A run keeps those, so each takes 16 bytes, or 48 with a digest.
+type namedEntries struct {
+	objects []string
+	starts  []proof.Version
+	digests []proof.Hash // This is nil unless some entry has one.
+	rest    []unique.Handle[entry]
+}
+
+// newNamedEntries begins with every object as one that the plan lacks.
+func newNamedEntries(objects []string) *namedEntries {
+	later := []unique.Handle[entry]{unique.Make(entry{Skip: skipLater})}
+	return &namedEntries{objects: objects, starts: make([]proof.Version, len(objects)), rest: slices.Repeat(later, len(objects))}
+}
+
+func (n *namedEntries) set(place int, e entry) {
+	if n.digests == nil && !e.Digest.IsZero() {
+		n.digests = make([]proof.Hash, len(n.objects))
+	}
+	if n.digests != nil {
+		n.digests[place] = e.Digest
+	}
+	n.starts[place] = e.Start
+	e.Object, e.Start, e.Digest = "", 0, proof.Hash{}
+	n.rest[place] = unique.Make(e)
+}
+
+func (n *namedEntries) all(yield func(entry) bool) {
+	for place, object := range n.objects {
+		e := n.rest[place].Value()
+		e.Object, e.Start = object, n.starts[place]
+		if n.digests != nil {
+			e.Digest = n.digests[place]
+		}
+		if !yield(e) {
+			return
+		}
+	}
+}
+
 // findNamed goes through the plan once. It returns the entry of each of Objects, and checks that the plan has all of Include.
 // In a run of the whole plan it counts the entries.
-func (r *run) findNamed() ([]entry, error) {
-	named, places := make([]entry, len(r.Objects)), make([]int, len(r.Objects))
-	for i, object := range r.Objects {
-		named[i], places[i] = entry{Object: object, Skip: skipLater}, i
+func (r *run) findNamed() (iter.Seq[entry], error) {
+	named, places := newNamedEntries(r.Objects), make([]int, len(r.Objects))
+	for i := range places {
+		places[i] = i
 	}
 	slices.SortFunc(places, func(a, b int) int { return cmp.Compare(r.Objects[a], r.Objects[b]) })
 	included := slices.Compact(slices.Sorted(slices.Values(r.Include)))
@@ -159,8 +199,8 @@ func (r *run) findNamed() ([]entry, error) {
 			r.countEntry(e)
 		}
 		for ; len(places) > 0 && r.Objects[places[0]] <= e.Object; places = places[1:] {
-			if n := &named[places[0]]; n.Object == e.Object {
-				*n = e
+			if r.Objects[places[0]] == e.Object {
+				named.set(places[0], e)
 			}
 		}
 		if len(included) > 0 && included[0] == e.Object && e.Skip != skipNoContents && (e.Skip != skipDeleted || !r.IncludeDeleted) {
@@ -170,7 +210,7 @@ func (r *run) findNamed() ([]entry, error) {
 	if len(included) > 0 {
 		return nil, lacks(included[0])
 	}
-	return named, nil
+	return named.all, nil
 }
 
 func lacks(object string) error {
@@ -198,9 +238,9 @@ func (r *run) countEntry(e entry) {
 
 // chooseNamed returns those of the named objects that are to get a verdict, in the order in which they were named.
 // One that was made after the plan is among them, and counts as moved.
-func (r *run) chooseNamed(ctx context.Context, named []entry) (iter.Seq[entry], error) {
+func (r *run) chooseNamed(ctx context.Context, named iter.Seq[entry]) (iter.Seq[entry], error) {
 	var later []string
-	for _, e := range named {
+	for e := range named {
 		switch {
 		case e.Skip == skipNoContents, e.Skip == skipDeleted && r.IncludeDeleted, e.Skip == skipReport && r.IncludeReports:
 			return nil, lacks(e.Object)
@@ -223,5 +263,5 @@ func (r *run) chooseNamed(ctx context.Context, named []entry) (iter.Seq[entry], 
 		}
 		return lacks(later[i])
 	})
-	return slices.Values(slices.DeleteFunc(named, func(e entry) bool { return !e.getsVerdict() })), err
+	return filter(named, entry.getsVerdict), err
 }
