@@ -30,6 +30,8 @@ type FleetQuery struct {
 	Memory *FleetMemory
 	// Rate is the most appliances whose reports are read in a second. 0 is no limit.
 	Rate float64
+	// ListRate is the most names that are listed in a second, for up to 15 s. An appliance with an agent has three. 0 is no limit.
+	ListRate float64
 	// Rollouts, if set, gets the latest under the Prefix, up to MaxRollouts, as from [Client.RecentRollouts], before any appliance.
 	Rollouts    func([]BegunRollout)
 	MaxRollouts int
@@ -76,7 +78,8 @@ func (c *Client) FleetStatus(ctx context.Context, q FleetQuery, each func(Applia
 		q.Progress = func(string, int, int) {}
 	}
 	return c.fleet(q.Patience).Survey(ctx, fleet.Survey{
-		Prefix: q.Prefix, Match: q.Match, Progress: q.Progress, Each: each, Memory: q.Memory, Rate: q.Rate, Rollouts: q.Rollouts, MaxRollouts: q.MaxRollouts,
+		Prefix: q.Prefix, Match: q.Match, Progress: q.Progress, Each: each, Memory: q.Memory, Rate: q.Rate, ListRate: q.ListRate,
+		Rollouts: q.Rollouts, MaxRollouts: q.MaxRollouts,
 	})
 }
 

@@ -22,7 +22,7 @@ func (c *Client) Labels(ctx context.Context) (*LabelDirectory, error) {
 	return c.pool.Labels(ctx, "", nil)
 }
 
-// RefreshLabels is Labels for a caller that has an earlier result. If that is still right, it is returned, and the call is cheap.
+// RefreshLabels is Labels for a caller that has an earlier result, or nil. If that is still right, it is returned, and the call is cheap.
 func (c *Client) RefreshLabels(ctx context.Context, last *LabelDirectory) (*LabelDirectory, error) {
 	return c.pool.RefreshLabels(ctx, "", last, nil)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -17,6 +19,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/web"
 )
+
+// exporterThreads keeps the exporter's collections from taking every core of a host that it shares with a node.
+const exporterThreads = 4
 
 func fleetMetricsCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -70,6 +75,9 @@ The address serves plain HTTP with no authentication. It shows labels and rollou
 		}
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
 			prepareSurvey(c)
+			if runtime.GOMAXPROCS(0) > exporterThreads && os.Getenv("GOMAXPROCS") == "" {
+				runtime.GOMAXPROCS(exporterThreads)
+			}
 			config.Cluster, config.Query = c.Client, ledgerlock.FleetQuery{Prefix: prefix, Match: f.match, Patience: f.Timeout, Rate: *rate}
 			e := exporter.New(config)
 			server, err := web.Serve(*listen, e.Handler(profile.Credentials.CA.Cluster.String()))

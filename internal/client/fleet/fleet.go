@@ -162,6 +162,9 @@ type Fleet struct {
 	Labels func(ctx context.Context, prefix string, answered func()) (*label.Directory, error)
 	// IdleTimeout ends an operation once no call has been answered for this long. 0 waits until the context ends.
 	IdleTimeout time.Duration
+
+	// listRate is the most names that a listing takes in a second. 0 is no limit.
+	listRate float64
 }
 
 func (f Fleet) sweep(width int, tick func(done int)) *sweep {
@@ -220,15 +223,45 @@ func batches[T any](items iter.Seq[T], size int) iter.Seq2[int, []T] {
 // list passes on each object under a prefix, in order, with the deleted and the hidden ones.
 func (f Fleet) list(ctx context.Context, prefix string, each func(Head)) error {
 	return f.withIdleTimeout(ctx, func(ctx context.Context, answered func()) error {
+		pace := newListPace(f.listRate, f.Runtime.Elapsed())
 		for head, err := range f.Client.List(ctx, prefix) {
 			if err != nil {
 				return err
 			}
 			each(head)
 			answered()
+			if !pace.step(ctx, f.Runtime) {
+				return context.Cause(ctx)
+			}
 		}
 		return nil
 	})
+}
+
+// listPace slows a listing down. A shard is asked for its next page only as the last is used up, so that spreads the nodes' work.
+type listPace struct {
+	rate  float64
+	names int           // These have been listed since the last pause.
+	due   time.Duration // That pause ended at this time.
+	until time.Duration // No pause ends after this time.
+}
+
+// maxPaced bounds how long a listing is slowed down, so that its news is not much later however many names there are.
+const maxPaced = 15 * time.Second
+
+func newListPace(rate float64, now time.Duration) listPace {
+	return listPace{rate: rate, due: now, until: now + maxPaced}
+}
+
+// step follows each name, and pauses after a hundredth of a second's worth. It reports false if ctx has ended meanwhile.
+func (p *listPace) step(ctx context.Context, rt host.Runtime) bool {
+	if p.names++; p.rate <= 0 || float64(p.names) < p.rate/100 {
+		return true
+	}
+	now := rt.Elapsed()
+	p.due = max(p.due+time.Duration(float64(p.names)/p.rate*float64(time.Second)), now) // Time that was lost is not made up for.
+	p.names = 0
+	return p.due > p.until || host.Sleep(ctx, rt, p.due-now)
 }
 
 // isOperator reports whether the profile has only redacted reports and plans, and no contents.

@@ -44,13 +44,13 @@ type Appliance struct {
 
 // Survey asks for the appliances of some objects. The library's FleetQuery describes the fields.
 type Survey struct {
-	Prefix, Match string
-	Progress      func(stage string, done, total int)
-	Each          func(Appliance)
-	Memory        *Memory
-	Rate          float64
-	Rollouts      func([]Begun)
-	MaxRollouts   int
+	Prefix, Match  string
+	Progress       func(stage string, done, total int)
+	Each           func(Appliance)
+	Memory         *Memory
+	Rate, ListRate float64
+	Rollouts       func([]Begun)
+	MaxRollouts    int
 }
 
 // wanted is an object's head. A million of them are held at once, so it has only as much of the hash as nobody can guess.
@@ -82,6 +82,7 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 	if err := cmp.Or(checkPrefix(q.Prefix), checkMatch(q.Match)); err != nil {
 		return err
 	}
+	f.listRate = q.ListRate
 	var heads [][]wanted
 	var existing []uint64 // This has the aboutOf of every object that has a version.
 	var plans planNames

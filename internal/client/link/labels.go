@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,12 +15,13 @@ import (
 // Labels returns the names with a prefix that the register knows, or that have labels. It has every change from before the call.
 // It needs the control group, and is for admins, operators and those who may plan rollouts. It calls answered, unless that is nil, after each page.
 func (p *Pool) Labels(ctx context.Context, prefix string, answered func()) (*label.Directory, error) {
-	return p.RefreshLabels(ctx, prefix, new(label.Directory), answered)
+	return p.RefreshLabels(ctx, prefix, nil, answered)
 }
 
-// RefreshLabels is Labels for a caller that has an earlier result for that prefix. If that is still right, one small call returns it.
+// RefreshLabels is Labels for a caller that may have an earlier result for that prefix. If that is still right, one small call returns it.
 func (p *Pool) RefreshLabels(ctx context.Context, prefix string, last *label.Directory, answered func()) (*label.Directory, error) {
 	all := new(label.Directory)
+	last = cmp.Or(last, all)
 	for call := (&pb.LabelsCall{Prefix: prefix, KnownEdition: []byte(last.Edition)}); ; {
 		page, err := p.addLabels(ctx, call, all)
 		if err != nil {

@@ -15,6 +15,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
+// listRate spreads the listing of a million appliances over 15 s. A failure may have to wait for two counts, a pause,
+// and 45 s of Prometheus, so a lower rate would not page within two minutes. See journal/fleet-alerts.md.
+const listRate = 200_000
+
 // Cluster is all that the exporter asks of a client.
 type Cluster interface {
 	FleetStatus(ctx context.Context, q ledgerlock.FleetQuery, each func(ledgerlock.Appliance)) error
@@ -98,7 +102,7 @@ func (e *Exporter) Count(ctx context.Context) {
 // survey fills a census in. A failure to read the labels does not end it, since failed appliances must page someone without those too.
 func (e *Exporter) survey(ctx context.Context, c *census) (unlabelled, err error) {
 	q, overdue, asked := e.Query, e.Runtime.Now().Add(-e.BehindAfter), false
-	q.Memory, q.MaxRollouts = &e.memory, maxRollouts
+	q.Memory, q.MaxRollouts, q.ListRate = &e.memory, maxRollouts, listRate
 	q.Rollouts = func(recent []ledgerlock.BegunRollout) { c.rollouts = recent }
 	err = e.Cluster.FleetStatus(ctx, q, func(a ledgerlock.Appliance) {
 		if !asked { // By now the cluster has answered, so one that does not delays the news of that only once.

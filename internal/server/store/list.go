@@ -15,12 +15,18 @@ type Named struct {
 	Object
 }
 
+// shortPage is the length from which a page gets all its room at once. Growing by steps would make five times the garbage.
+const shortPage = 64
+
 // List returns the first objects, by name, that have a prefix and are above a name. It has fewer than limit
 // only if there are no more. Each is at least as new as it was at the call. It leaves out the openers.
 func (s *objectSet) List(prefix, after string, limit int) ([]Named, error) {
 	// Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.
 	changed := s.listChanged(prefix, after, limit)
 	stored, err := s.listStored(prefix, after, limit)
+	if len(changed) == 0 {
+		return stored, err
+	}
 	merged := make([]Named, 0, min(limit, len(changed)+len(stored)))
 	for len(merged) < limit && len(changed)+len(stored) > 0 {
 		if len(changed) == 0 || len(stored) > 0 && stored[0].Name < changed[0].Name {
@@ -83,6 +89,9 @@ func (s *objectSet) listStored(prefix, after string, limit int) (page []Named, e
 		return scan(p, namedKey(objectRow, start), namedKey(objectRow, end), func(key, row []byte) error {
 			if len(page) == limit {
 				return errStop
+			}
+			if len(page) == shortPage {
+				page = slices.Grow(page, limit-len(page))
 			}
 			name := string(key[1:])
 			o, err := parseObject(name, namedValue(row))

@@ -71,7 +71,8 @@ func TestOnlyAdminsChangeLabelsAndNoApplianceReadsThem(t *testing.T) {
 
 func TestLabelsAreFetchedAgainOnlyOnceTheyHaveChanged(t *testing.T) {
 	c := newCluster(t)
-	k, last := c.officer(), new(label.Directory)
+	k := c.officer()
+	var last *label.Directory
 	fetches := func(want bool) {
 		t.Helper()
 		next := get(k, func(ctx context.Context) (*label.Directory, error) { return k.RefreshLabels(ctx, last) })
