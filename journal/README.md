@@ -72,6 +72,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [tickets-on-tcp](tickets-on-tcp.md): The rival of datagrams, a ticket on a new TCP connection: what we built, and why it lost.
 - [datagrams-in-the-client](datagrams-in-the-client.md): When a client sends datagrams, how it settles a doubt, and what it no longer hears.
 - [a-crowd-on-a-full-network](a-crowd-on-a-full-network.md): How a returning fleet took a cluster down by its own retries, and what makes it back off.
+- [deep-queues](deep-queues.md): Why a fleet kept a network with deep queues full, and how its clients now slow down.
 - [starved-fleets](starved-fleets.md): Why a fleet with tickets collapsed on starved nodes, and why its dials now stand by.
 - [pacing-tries](pacing-tries.md): How a client that is cut off spends 100 tries.
 - [moving-to-the-leader](moving-to-the-leader.md): How clients move to their leaders without swamping them.

@@ -1,6 +1,6 @@
 # A crowd on a full network
 
-**A returning fleet with tickets took its cluster down for good, by its own probes, copies and handshakes. Clients now back off when some packets get through and others don't, and a node asks for that. That ends the collapse where a full network drops packets. Where it queues them for many seconds, [it does not](return-of-a-million.md#where-the-time-went).**
+**A returning fleet with tickets took its cluster down for good, by its own probes, copies and handshakes. Clients now back off when some packets get through and others don't, and a node asks for that. That ends the collapse where a full network drops packets. Where it queues them for many seconds, [it did not](return-of-a-million.md#where-the-time-went), until [they learned to double their waits](deep-queues.md).**
 
 ## The problem
 

@@ -74,13 +74,13 @@ With cores of their own, 15,000 appliances of `fleet-return` were back in 3.7 s 
 
 ## A lossy link
 
-The patch also ends [this stall](bugs/lossy-link-is-taken-for-a-full-network.md). A dark path's probe says that it is one. A loop that gets 32 of those in a second says so in its pongs for 30 s, and only such a pong counts as a glimpse.
+The patch also ends [this stall](bugs/lossy-link-is-taken-for-a-full-network.md). A probe after a silence says so. At first only a dark path's did. A loop that gets 32 of those in a second says so in its pongs for 30 s, and only such a pong counts as a glimpse.
 In [the model of a full network](a-crowd-on-a-full-network.md), service came back after 16 to 24 s with the old rule, in both runs. With the whole patch it was as soon, and 156,000 packets were dropped against 521,000. One earlier run with only the new rule took 40 s, on another VM.
 In a large fleet, enough lossy clients would still pass for a crowd.
 
 ## A deep queue
 
-That model with a queue of 200,000 packets reproduces [the collapse of 900,000](return-of-a-million.md#where-the-time-went) with 10,000 appliances. The queue grew to 136,000 packets, or 11 s, and stayed there. **The patch does not end that.**
+That model with a queue of 200,000 packets reproduces [the collapse of 900,000](return-of-a-million.md#where-the-time-went) with 10,000 appliances. The queue grew to 136,000 packets, or 11 s, and stayed there. The patch does not end that, but [a later change does](deep-queues.md).
 With it, and with a late pong counted for up to 10 s in place of 2, the queue still reached 124,000. Clients made 3,000 probes and 900 dials a second before, and about half as many then. Replies with forgotten tags came at 1,700 a second. We did not try counting those.
 
 ## What a stranger gains

@@ -56,6 +56,8 @@ type Call struct {
 	needsTLS    bool // Datagrams won't do for it.
 	asksForSlot bool // It is the ping of SlotToConnect.
 	guessed     bool // See SealedOnAGuess.
+	// backlog is how long its reply has waited behind one. It is 0 unless the client has seen one.
+	backlog time.Duration
 
 	// These belong to the owner.
 	tries   int
@@ -184,8 +186,11 @@ func (w *Call) Advance(ctx context.Context) (_ *pb.Reply, wait time.Duration, _ 
 		if w.lastConn == nil && w.request.GetRead() != nil { // It went by datagram. A node with a crowd has no use for a quick retry.
 			pause += host.Jitter(min(time.Duration(w.reply.GetBusyForMs())*time.Millisecond, maxRetryAfter))
 		}
+		if w.backlog > 0 { // Otherwise the retries alone would keep the queue as long as it is.
+			pause += host.Jitter(4 * w.backlog)
+		}
 		w.refusal = cmp.Or(w.reply.GetDetail(), w.refusal)
-		w.conn, w.reply, w.err = nil, nil, nil
+		w.conn, w.reply, w.err, w.backlog = nil, nil, nil, 0
 		w.tries, w.pausing, w.due = w.tries+1, true, w.pool.rt.Elapsed()+pause
 	}
 }

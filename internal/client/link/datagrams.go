@@ -433,7 +433,7 @@ func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Durati
 	if f == g.own {
 		p.judgeService(reply, now)
 	}
-	w.reply = reply
+	w.reply, w.backlog = reply, min(g.path.backlog.delay(now), now-w.copiedAt)
 	w.replied.Store(true)
 	p.countAnswer(true)
 	w.wake.Notify()

@@ -25,6 +25,8 @@ const (
 	shunFor = 3 * time.Second
 	// The socket of a probe stays open for this long, beyond the time that a pong should take.
 	probeLasts = 2 * time.Second
+	// While no node answers, it may for this long.
+	lateProbeLasts = 20 * time.Second
 	// maxEarly bounds the messages that wait for a socket to open.
 	maxEarly = 2 * maxUnderWay
 )
@@ -69,7 +71,7 @@ type flow struct {
 	copies   int
 	probedAt time.Duration
 	rescues  bool // The calls under way are sent again after that pong.
-	// earlier has the probe before this one, whose pong may only be late. It may be nil, and its own earlier always is.
+	// earlier has a probe before this one, whose pong may only be late. It may be nil, and its own earlier always is.
 	earlier *flow
 }
 
@@ -289,7 +291,7 @@ func (p *Pool) probe(f *flow, now time.Duration) {
 		f.tag, f.copies = newTag(), 0
 	}
 	f.copies, f.probedAt = f.copies+1, now
-	ping := &pb.Ping{WantsPadding: true, AfterSilence: p.grams.path.stage == dark}
+	ping := &pb.Ping{WantsPadding: true, AfterSilence: p.grams.path.unanswered > 0}
 	request := &pb.Request{PatienceMs: p.grams.patienceMs, Call: &pb.Request_Ping{Ping: ping}}
 	p.sendDatagrams(f, f.tag, request, p.grams.probeParts()*datagram.MaxSize, now)
 }
@@ -298,11 +300,16 @@ func (p *Pool) probe(f *flow, now time.Duration) {
 func (p *Pool) probeOther(address string, rescues bool, now time.Duration) {
 	g := p.grams
 	earlier := g.other
-	if earlier != nil && earlier.tag != 0 && earlier.rescues {
-		earlier.closeEarlier()
-	} else {
+	switch {
+	case earlier == nil || earlier.tag == 0 || !earlier.rescues:
 		g.closeOther()
 		earlier = nil
+	case earlier.earlier != nil && now-earlier.earlier.probedAt < lateProbeLasts: // Behind a backlog, its pong comes first.
+		earlier = earlier.earlier
+		g.other.earlier = nil
+		g.closeOther()
+	default:
+		earlier.closeEarlier()
 	}
 	g.other = p.openFlow(address)
 	g.other.rescues, g.other.earlier = rescues, earlier
@@ -327,6 +334,7 @@ func (p *Pool) otherAddress() string {
 func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
 	g := p.grams
 	g.path.timeNetwork(now-f.probedAt, now)
+	g.path.backlog.ponged(now-f.probedAt-2*p.timing.roundTrip, reply.ManySilences, now)
 	if f.tag = 0; f.copies == 1 && reply.QueueMs == 0 && reply.BusyForMs == 0 { // Otherwise it may have waited to be read.
 		p.timing.measure(min(now-f.probedAt, 3*p.timing.roundTrip+minProbeWait)) // One stray pong must not stretch every timer.
 	}

@@ -17,7 +17,8 @@ import (
 //	700 ms  The path is dark. Probes go round the nodes, and so do dials (pace.go). If TLS answers first, the path is unproven.
 //
 // A returning fleet can fill the network, where each further probe, copy or handshake only lengthens the queue. A late pong shows that,
-// and all these times then grow by twice its delay. See journal/datagrams-in-the-client.md and journal/a-crowd-on-a-full-network.md.
+// and all these times then grow by twice its delay, or by twice the backlog (backlog.go).
+// See journal/datagrams-in-the-client.md and journal/a-crowd-on-a-full-network.md.
 type path struct {
 	timing *timing
 	pace   *pace
@@ -43,6 +44,7 @@ type path struct {
 	// The last ended at glimpsedAt.
 	glimpses   int
 	glimpsedAt time.Duration
+	backlog    backlog
 	// These estimate the time that a call takes, as in RFC 6298. They are 0 until one has been answered.
 	smoothed, deviation, tookAt time.Duration
 
@@ -91,7 +93,8 @@ const (
 
 // sent says that a call has begun.
 func (p *path) sent(now time.Duration) {
-	if p.stage == working && (!p.owed || now-max(p.owedSince, p.probedAt) > forgetUnheardAfter && p.unanswered > 0) {
+	forgotten := p.unanswered > 0 && now-max(p.owedSince, p.probedAt) > forgetUnheardAfter+2*p.backlog.delay(now)
+	if p.stage == working && (!p.owed || forgotten) {
 		p.restart(now, true)
 	}
 }
@@ -127,8 +130,11 @@ func (p *path) review(now time.Duration) (_ step, wait time.Duration) {
 	} else if p.unanswered == 0 {
 		p.unanswered++
 	}
+	if !p.hurried {
+		p.backlog.missed(now)
+	}
 	p.unanswered, p.probedAt, p.hurried = p.unanswered+1, now, false
-	p.pace.leastGap = 3 * p.congestion(now)
+	p.pace.leastGap = 3 * max(p.congestion(now), p.backlog.delay(now))
 	p.pace.probed(now)
 	return next, 0
 }
@@ -152,7 +158,7 @@ func (p *path) pongWait(now time.Duration) time.Duration {
 
 // trip is the time that is allowed for the network.
 func (p *path) trip(now time.Duration) time.Duration {
-	return p.timing.roundTrip*3/2 + 2*p.congestion(now)
+	return p.timing.roundTrip*3/2 + 2*max(p.congestion(now), p.backlog.delay(now))
 }
 
 // timeNetwork takes the time of an exchange that no shard has held up: a probe, or TCP's part of a dial.
@@ -173,7 +179,7 @@ func (p *path) congestion(now time.Duration) (delay time.Duration) {
 	if p.glimpses > 0 && now-p.glimpsedAt < 2*congestedFor {
 		delay = max(delay, maxDelay>>(maxGlimpses-p.glimpses))
 	}
-	return delay
+	return max(delay, min(p.backlog.delay(now), maxDelay))
 }
 
 // queued takes a sign of life for a dial that has waited for some time. A node is then alive and behind, and probably has the probes
@@ -186,7 +192,10 @@ func (p *path) queued(waited, patience, now time.Duration) {
 }
 
 // served says that a call has had a reply that is no refusal.
-func (p *path) served() { p.glimpses = max(p.glimpses-1, 0) }
+func (p *path) served() {
+	p.glimpses = max(p.glimpses-1, 0)
+	p.backlog.served()
+}
 
 // headStart is how long a dial that has reached a machine leaves to the probes, before it shakes hands. A handshake has ten times their packets.
 // On a clear network, one more that is lost shows that datagrams don't pass. On a full one, that takes several.
@@ -202,14 +211,14 @@ func (p *path) mostCopies(now time.Duration) int {
 	return 2 * maxCopies
 }
 
-// resendAfter is how long to wait for the reply to a call that has been sent so often.
+// resendAfter is how long to wait for the reply to a call that has been sent so often. Behind a backlog, a probe comes first.
 func (p *path) resendAfter(copies int, now time.Duration) time.Duration {
 	wait := firstResend
 	if p.smoothed != 0 {
 		wait = max(minResend, p.smoothed+4*p.deviation)
 	}
 	wait = min(max(wait, 2*p.queue)<<min(copies-1, 3), maxResend)
-	return max(wait, p.timing.roundTrip*3/2, min(p.trip(now), maxResend)) + host.Jitter(wait/4) - wait/8
+	return max(wait, p.timing.roundTrip*3/2, min(p.trip(now), maxResend), 4*p.backlog.delay(now)) + host.Jitter(wait/4) - wait/8
 }
 
 // leastResend is resendAfter once a pong has shown that nothing holds the call up. A first copy is then due at once, as after TCP's loss probe.

@@ -15,6 +15,8 @@ const (
 	putOffWithin = 130 * time.Second
 	// Its question for that time waits too, by about so many, since others have yet to get their heads.
 	askAfterDelays = 5
+	// At its time it goes by a delay that is at most this old, since the handshakes of those before it may have filled the network.
+	freshFor = 100 * time.Millisecond
 )
 
 // slot is a client's time to connect, which a node has given it. The zero value is none. It does no I/O.
@@ -33,9 +35,11 @@ func newSlot(now, after time.Duration) slot {
 
 func (s *slot) holds(now time.Duration) bool { return s.at != 0 && now <= s.at+slotLasts }
 
+func (s *slot) mayBePutOff(now time.Duration) bool { return now >= s.at && now < s.latest }
+
 // wait returns what is left of it. A node can't know how many handshakes the network has room for, so a crowd heeds its congestion too.
 func (s *slot) wait(now, congestion time.Duration) time.Duration {
-	if now >= s.at && now < s.latest && congestion > 0 {
+	if s.mayBePutOff(now) && congestion > 0 {
 		s.at = min(now+host.Jitter(putOffByDelays*congestion), s.latest)
 	}
 	return max(s.at-now, 0)
@@ -65,6 +69,13 @@ func (p *Pool) SlotToConnect(ctx context.Context, limit time.Duration) (time.Dur
 			return 0, err
 		}
 		g.slot = newSlot(p.rt.Elapsed(), time.Duration(after)*time.Millisecond)
+	}
+	if now := p.rt.Elapsed(); g.slot.mayBePutOff(now) && now-g.path.delayAt > freshFor {
+		var err error
+		p.unlocked(func() { _, err = p.pingWithin(ctx, limit, func(*Call) {}) }) // This times the network.
+		if err != nil {
+			return 0, err
+		}
 	}
 	now := p.rt.Elapsed()
 	wait := g.slot.wait(now, g.path.congestion(now))

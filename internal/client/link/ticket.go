@@ -399,6 +399,9 @@ func (p *Pool) closeProbe(now time.Duration) time.Duration {
 	if left := f.probedAt + g.path.pongWait(now) + probeLasts - now; left > 0 {
 		return left
 	}
+	if f.tag != 0 && g.path.unanswered > 0 && now-f.probedAt < lateProbeLasts {
+		return probeLasts
+	}
 	if g.closeOther(); g.path.stage == unproven {
 		g.closeFlows()
 	}

@@ -1472,7 +1472,7 @@ type Ping struct {
 	// These test whether large packets get through. Only a node gets padding, and the sender of a datagram, whose reply then fills one.
 	Padding      []byte `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`
 	WantsPadding bool   `protobuf:"varint,411,opt,name=wants_padding,json=wantsPadding,proto3" json:"wants_padding,omitempty"`
-	// By datagram: no node has answered the sender's last two probes.
+	// By datagram: the sender probes because a call has had no reply in time.
 	AfterSilence bool `protobuf:"varint,1211,opt,name=after_silence,json=afterSilence,proto3" json:"after_silence,omitempty"`
 	// The client has given up these connections, and their nodes may not have heard of that.
 	Replaces      []*ConnectionID `protobuf:"bytes,1020,rep,name=replaces,proto3" json:"replaces,omitempty"`

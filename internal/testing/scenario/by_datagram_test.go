@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -594,4 +595,17 @@ func TestWatchesWhoseConnectionsHaveDiedSilentlyReturnInTurn(t *testing.T) {
 	}
 	c.RunFor(2 * fleet * time.Second)
 	must.Equal(t, len(dialed), fleet)
+}
+
+func TestAnEmergencyRotationLeavesNoCallWaitingForAHandshake(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	c.rotate(true)
+	c.RunFor(time.Second)
+	each(c.nodes, func(s *server) { s.HandshakeQueue = 3 * time.Second }) // The rest of its fleet is there too.
+	var broken error
+	if took := k.commitNext(); took > time.Second {
+		broken = fmt.Errorf("the commit took %v", took)
+	}
+	known.Issue(t, "emergency-rotation-costs-every-client-a-handshake", broken)
 }

@@ -62,6 +62,8 @@ func (k *ticketed) restartOnUplink() *uplink {
 	return u
 }
 
+func (k *ticketed) head(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) }
+
 func (k *ticketed) readHead() *pending[ledgerlock.Head] {
 	return begin(k.client, func(context.Context) (ledgerlock.Head, error) { return k.Head(k.process.Context(), object) })
 }

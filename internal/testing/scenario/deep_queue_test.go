@@ -1,0 +1,92 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+func TestACrowdBacksOffAsTheNetworksQueueGrows(t *testing.T) {
+	const crowd, shallow, deep = 100, time.Second, 12 * time.Second
+	c := newCluster(t)
+	var others []*ticketed
+	for range crowd {
+		other := c.newUnticketed("a")
+		get(other.client, other.head)
+		others = append(others, other)
+	}
+	k := c.newTicketed("a")
+	u := k.restartOnUplink()
+	for _, other := range others {
+		other.Delay = shallow
+		other.readHead()
+	}
+	c.RunFor(shallow / 2)
+	k.Delay = shallow
+	k.readHead()
+	c.RunFor(2 * shallow)
+
+	sent := 0
+	c.OnDatagram = func(d *machine.Datagram) {
+		if d.Sender() == k.process {
+			sent++
+		}
+	}
+	k.Delay, u.dials = deep, 0
+	read := k.readHead()
+	must.Equal(t, c.RunUntil(deep+time.Second, func() bool { return read.done }), true)
+	must.Equal(t, u.dials, 0)
+	must.Equal(t, sent, 3) // These are the call and two probes.
+}
+
+func TestTheFirstProbesPongCountsBehindADeepQueue(t *testing.T) {
+	const deep = 12 * time.Second
+	c := newCluster(t)
+	k := c.newTicketed()
+	k.commitsByDatagram()
+	c.RunFor(5 * time.Second) // It has gone to the leader, a.
+	c.a.process.PowerOff()
+	u := k.restartOnUplink()
+	k.Delay, u.losesDials = deep, true
+	read, sockets := k.readHead(), 0
+	must.Equal(t, c.RunUntil(2*deep+5*time.Second, func() bool {
+		sockets = max(sockets, len(k.process.Flows()))
+		return read.done
+	}), true)
+	must.Equal(t, sockets, 3) // A process may have thousands of clients.
+}
+
+func TestWatchersWaitIfTheNetworkHasFilledSinceTheyGotTheirTimes(t *testing.T) {
+	const fleet = 20
+	c := newCluster(t)
+	each(c.nodes, func(s *server) { s.SpareHandshakes = 1 })
+	var watchers []*ticketed
+	for range fleet {
+		k := c.newUnticketed("a")
+		get(k.client, k.head)
+		watchers = append(watchers, k)
+	}
+	c.RunFor(time.Minute)
+	for _, k := range watchers {
+		k.watch(ledgerlock.Head{})
+	}
+	connected := func() int {
+		return len(slices.DeleteFunc(slices.Clone(watchers), func(k *ticketed) bool { return k.connections() == 0 }))
+	}
+	c.RunFor(time.Second)
+	before := connected()
+	for _, k := range watchers {
+		k.Delay = 150 * time.Millisecond // That is too short for a probe.
+	}
+	c.RunFor(30 * time.Second)
+	must.Equal(t, connected(), before)
+	for _, k := range watchers {
+		k.Delay = 0
+	}
+	c.RunFor(30 * time.Second)
+	must.Equal(t, connected(), fleet)
+}
