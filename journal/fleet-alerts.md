@@ -67,6 +67,36 @@ The dashboard's queries have run against that Prometheus. Its panels of the clus
 The slowest of 696 scrapes took 0.1 s. A first count with no limit on its rate took 51 s, and a later one 11 s. A failure showed, with its site, after 23 s. The exporter peaked at 820 MiB.
 
 **The aim that the exporter leave p99 alone is missed,** by 1 to 7 ms in each turn. The guess was that half a core for the listing would not show. Which part costs that was not measured: three million listed names, the contacts, or a million labels, which are all fetched in each count.
-The next things to try are to fetch the labels only when the access log has grown, and to pace the listing.
+[Spreading a count](#spreading-a-count) has since ended most of that.
 
 The run was cut off before `fleet status --select --by`. With 300,000 appliances on 8 busy cores, that took 33 s and 243 MB. It reads every report, whatever it selects.
+
+## Spreading a count
+
+In a profile at 100,000 appliances, a count cost the nodes about 0.25 s for the listing, 0.27 s for the contacts, and 0.03 s for the labels. So the labels, our first suspect, were the least of it.
+
+| Change | Why |
+|---|---|
+| A page of labels has an edition, and a call that names the current one gets no names. | We first meant to go by the access log's number. But a million appliances renew every few seconds, and a restore uses numbers again. The edition is the hash of the last change that added, labelled, revoked or readmitted a name. |
+| A node gives a long page of a listing its room at once, and does not copy it if no object is in memory. | Less garbage for each name |
+| The exporter has four threads. | Its collections took every idle core of a host that it shared with the nodes. |
+| It lists 200,000 names a second, for up to 15 s. | A failure may wait for two counts, a pause of 10 s, and 45 s of Prometheus. Counts of 20 s make that 95 s, by arithmetic. Without the 15 s, a larger cluster would page late. |
+
+One exporter took each setting in turn, in a build that read those from a file. It counted with no pause, at a million appliances, three nodes on 32 quiet cores, tmpfs, and 2,000 commits a second. The host took 3 core-seconds.
+Each figure is for 6 s. Every row has the first two changes, which were not timed by themselves. This host was faster than that of the figures above, so compare only within the table.
+
+| Threads | Listing | Commits' p99 in ms | Then, with it paused | The servers' cores | A count |
+|--:|---|--:|--:|--:|--:|
+| 32 | At full speed | 6.3, 6.3, 6.3 | 3.1 | 3.9 to 4.0 | 8 s |
+| 2 | At full speed | 6.1, 5.5, 4.8 | 3.3 | 3.8 to 4.0 | 9 s |
+| 2 | Paced | 4.3, 4.2, 4.2 | 3.3 | 3.2 to 3.4 | Not seen |
+| **4** | **Paced** | 4.1, 3.9, 4.4 | 3.6 | 3.2 to 3.6 | 26.5 s, of which it was stopped for 6 |
+
+**So the exporter still moves p99,** by under 1 ms where it was 3. The rest needs counts whose cost follows the changes, and not the fleet's size.
+The first count is as dear as before, since it makes three calls for each appliance. Scrapes, memory and the time to a page were not measured again at this size.
+
+## Decommissioned appliances paged
+
+This had two causes. A revoked appliance was `off`, since the exporter knew nothing of revocations. The page of labels now says who is revoked.
+And the rule took any fall of the online for appliances that had gone off, so deleting 5% of a fleet fired it if just one other was off. It now needs the off to have risen too.
+Subtracting the fall of the total was the other option. Deleting appliances that had long been off would then have hidden a real outage for half an hour.

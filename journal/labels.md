@@ -37,6 +37,7 @@ We built only the chosen options. The others were weighed on paper.
 - The random test of rings judged the reports 3 s after the last run. With another seed, a failure stopped that run while an appliance was in its trial of 7 s, and the test took the right report for a wrong one. It now waits out the trial.
 - An agent's resident memory seemed to have doubled, to 39 MB. All of that was pages of a binary that had just been linked. Copies of both builds gave 18 to 22 MB, by how the page cache held the file.
 - Release 0.5 can't read a plan whose waves have selectors. It runs none of it, and shows, aborts and reverts it as a plan that was lost.
+- `token create --replace` dropped its secret if it could not write the record, and left the token open. A restore can't know that nobody has the secret, so it would have ended the appliance's key. The command now revokes the token, even if it was interrupted, or says how to. One that is killed still can't.
 
 ## Figures
 

@@ -36,7 +36,7 @@ These are for `go run ./rollouts -reports=false -brief -objects 80000`, with the
 | The revert's processor time | 50, 48, 47 | 33, 34, 31 |
 | `audit`, which makes no look | 2.2, 2.1, 1.9 | 1.9, 2.0, 1.8 |
 
-Beginning a look before the 1,024 have run out was not built. The next allowance would have to count from that look's start, so it allows 512 commits for each look's time, where waiting allows 1,024 for that and the time to send them.
+Beginning one look before the 1,024 have run out seemed useless. The next allowance has to count from that look's start, so it allows 512 commits for each look's time, where waiting allows 1,024 for that and the time to send them. [Several at once](#looks-that-overlap) do gain.
 
 ## A wrong guess: the lock on the heads
 
@@ -53,7 +53,7 @@ Neither column has the quicker looks.
 
 ## A million objects
 
-**The goal is still missed.** Each column is one run with the quicker looks, on 32 cores with three nodes.
+**The goal was still missed.** Each column is one run with the quicker looks, on 32 cores with three nodes.
 
 | `-objects 1000000 -brief` | With `-approved -kinds 1000` | With `-reports=false` |
 |---|--:|--:|
@@ -66,7 +66,38 @@ Neither column has the quicker looks.
 So the looks were not what bounds an approved `--from`, which took 74.7 s before. The second column's host was starved, so its times are upper bounds. At the rate of 80,000 objects, a revert would take 56 to 61 s.
 Before the change, creating took 36.2 s in 474 MB in one run, and 550 MB in [another](fleet-alerts.md#figures). Whether the quicker commits add to its memory is not known. Waves were not run at this size.
 
+## Looks that overlap
+
+| Change | What it gained |
+|---|---|
+| A look begins after every 256 commits, up to four at once, and allows 1,024 from its own start. So no more commits can follow a mark than before. | See below. |
+| A plan's next pages are unpacked while the last is in use, and a batch of `--from` is packed during the next one's calls. | Not timed by itself. Decoding was 4 to 6% of the profile, with no call under way. |
+| A run with a list keeps 16 bytes for each object, or 48 with digests, in place of 96. | Creating peaks at 384 to 415 MB, in three runs, where it took 528 to 550. |
+
+These are for 100,000 objects on 32 cores and tmpfs, in a build that took its settings from the environment. The two kinds ran in turn. The host took 4 core-seconds from the first pair.
+
+| Seconds | Waiting for each look | Overlapping looks | No look by count, which is unsafe |
+|---|--:|--:|--:|
+| `rollout --from` | 5.7, 4.8, 4.5 | 5.6, 4.0, 3.9 | 4.0 |
+| Of that, the commits | 3.2, 2.5, 2.4 | 3.0, 1.8, 1.8 | 1.8 |
+| `rollouts revert` | 5.7, 5.0, 5.0 | 5.6, 4.8, 4.5 | 4.8 |
+
+So the looks now cost nothing that shows. Two more settings ran once each, and were dropped. Sixteen goroutines to seal took 4.8 and 5.3 s. Letting the heap grow by 100% took 3.7 and 4.5 s, and 95 MB more.
+
+With a million objects, each column is one run. The first had that build, at the final settings.
+
+| `-objects 1000000 -brief` | With `-reports=false` | With `-approved -kinds 1000` |
+|---|--:|--:|
+| `rollout`, creating | 22.7 s, 412 MB | 27.7 s, 415 MB |
+| `audit` | 14.3 s, 304 MB | |
+| `approve new`, `sign` and `pack` | | 51.1, 27.8 and 19.5 s, up to 353 MB |
+| `rollout --from` | 41.1 s, 458 MB, of which planning was 16.7 s | Not known: the whole run was ended at 225 s. |
+| `rollouts revert` | 40.4 s, 445 MB | |
+| Core-seconds that the host took | 2 | 12 |
+
+The first column meets the goal. Much of its gain is a better host than that of the earlier table: the audit, which has not changed, took a quarter less too.
+
 ## What stands in the way
 
 - **`--from` still reads a receipt for each object,** to find unchanged ones and hotfixes. That was 22% of the command's profile. A listing has no author, digest or proof, so doing without needs a new call on the nodes.
-- **Three waves make about eight calls for each object:** a commit, four look-ups, and three to read a report, its marker and the object's secret. At the rate of 60,000 above, a million would take about four minutes. The look-ups find other runs' commits and losses, so none was dropped. One call for many objects would keep those checks.
+- **Three waves make about eight calls for each object:** a commit, four look-ups, and three to read a report, its marker and the object's secret. At the rate of 60,000 above, a million would take about four minutes. The look-ups find other runs' commits and losses, so none was dropped. One call for many objects would keep those checks. Going by a listing instead, wherever no shard has had a loss, would spare three of the eight, but still miss the goal, so it was not built.
