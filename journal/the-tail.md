@@ -200,8 +200,8 @@ At 20,000/s the slowest node was the one whose host took most, 16%. At 110,000/s
 
 - **At 20,000/s, the machines.** Hops and syncs alone have a p99 of 20 to 31 ms, where the goal is 30. A commit takes 1.3 to 2.3 times that, and a quiet client needs one more round trip for its keys.
 - **At half of saturation, not only the machines.** With 8 nodes p99 was 3.6 and 6.4 times the chain's. Leaders moved 36 and 14 times in those runs, and the worst seconds were mostly near a move, or the step's start.
-  A successor with two shards is near its limit there. We have not shown whether fewer moves would do better, since no two runs meet the same hosts. That needs slowness that can be replayed, as `machines.sh` makes it.
-- **A hot shard may make any node look slow,** and then keeps moving. Only a split spreads it. The warier forecast may have made that worse: the one run with it had worse hosts too, so that is open.
+  A successor with two shards is near its limit there. We have not shown whether fewer moves would do better, since no two runs meet the same hosts. That needs slowness that can be replayed, as `machines.sh` makes it. [Later runs](#do-the-moves-make-the-tail) found that they would not.
+- **A hot shard may make any node look slow,** and then keeps moving. Only a split spreads it. The warier forecast may have made that worse: the one run with it had worse hosts too. [It had not](#do-the-moves-make-the-tail).
 - **Five anchors seem to set the rounds of 16 nodes.** At 20,000/s those synced 217 times a second, where 8 nodes synced 427 times, and p50 was 1.6 ms higher. We did not run them with two sets.
 
 ## A pause stretched the peers' time-outs
@@ -232,3 +232,38 @@ Two suspicions were left: that the warier forecast had taken a hot shard's p99 f
 
 **The question for separate machines:** which of the two do real hosts do, and is the tail at half of saturation the moves', or that of the load's own machines? Every earlier run had one of those that lost 14 to 38% of its time, and we never looked at each part's p99.
 Only such hosts can tell. It takes the 8 nodes of the goal, with the judges in turns.
+
+### On separate machines, they don't
+
+The patch on `651d0bb1` ran on 8 nodes of 4 cores, five anchors of 2, and 12 machines of 4 for the fleet of 60,000. They saturated at 178,000/s. Every run had a new cluster on the same machines, and no answer or head was wrong.
+Each row is 14 s at an even load, from the seventh second of that rate, or 16 s with the hot shards. The rows of each load are in the order in which they ran. Times are in ms.
+
+| Load | Judge | p50 / p99 | p99 of the median part of the load, and of the worst | The bare chain's p99 | Most time stolen from nodes, in % | And from the load | Handovers |
+|---|---|--:|--:|--:|---|--:|--:|
+| 60,000/s | As shipped | 15.4 / 44 | 41, 61 | 54 | 44, 14, 8 | 26 | 1 |
+| | None | 15.9 / 209 | 44, **778** | 26 | 15, 12, 11 | 54 | 0 |
+| 88,000/s | None | 16.5 / 44 | 43, 47 | 24 | 17, 14, 4 | 14 | 0 |
+| | As shipped | 20.7 / 66 | 53, 98 | 41 | 41, 17, 15 | 33 | 2 |
+| | Only at twice the delay | 16.3 / 89 | 38, **196** | 92 | 9, 7, 6 | 53 | 0 |
+| | As shipped | 18.8 / 47 | 46, 51 | 19 | 8, 6, 6 | 24 | 0 |
+| | None | 19.7 / 124 | 125, 135 | 183 | 63, 16, 16 | 22 | 2, of a stuck leader |
+| | None | 23.0 / 326 | 326, 331 | 176 | 59, 44, 28 | 38 | 0 |
+| | As shipped | 17.2 / 55 | 40, **105** | 24 | 26, 8, 7 | 37 | 0 |
+| | As shipped | 19.7 / 89 | 66, **150** | 43 | 51, 40, 14 | 40 | 3 |
+| | None | 17.5 / 89 | 46, **186** | 30 | 16, 16, 6 | 33 | 0 |
+| 30,000/s, with the hot shards | As shipped | 14.2 / 56 | 48, 89 | 112 | 49, 8, 8 | 49 | 15 |
+| | Before the warier forecast | 15.9 / 65 | 54, 105 | 27 | 16, 14, 13 | 58 | 11 |
+| | None | 17.0 / 198 | 194, 221 | 62 | 41, 29, 20 | 54 | 3 |
+| | Before the warier forecast | 16.1 / 50 | 46, 68 | 36 | 37, 25, 18 | 24 | 4 |
+| | As shipped | 18.2 / 51 | 48, 72 | 35 | 43, 29, 16 | 21 | 12 |
+
+The hot rows count the handovers of the 3 s of warm-up too. A node that was slow before a step had given way by then.
+
+- **The moves cut the tail.** Beside nodes that lost 40% or more, p99 was 44 to 89 ms with them, and 124 to 326 without. The 14 to 36 moves that we had counted were of whole runs, with their set-up, busy loops and saturation. A step at an even load had 0 to 3.
+- **The load's own machines make much of the rest.** In five runs one of them lost a third or more of its time, and its part had 2 to 18 times the median part's p99. A twelfth of the calls is enough to set the whole figure.
+  Where no node lost over 26%, the median part had 38 to 46 ms at 88,000/s.
+- **The 410 ms did not come back,** with either forecast. We put it down to that run's hosts.
+- **So no rule changed.** Each wider margin keeps a slow node longer, and that costs far more here than a needless move did on one machine. The one run at twice the delay met no slow node, and decides nothing.
+
+Two things are left. A slow node often gives all of its shards to one peer, five at once in one run, since the choice of a successor does not count the handovers that have just begun. The rule for load then moves some on.
+And with the hot shards, the set-up took 24 to 35 s in place of 10, since half of the fleet makes its first handshake with one node. Four runs were lost to that.
