@@ -208,6 +208,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [history-checker](history-checker.md): The history checker, and faults on real processes.
 - [any-schedule](any-schedule.md): Making scripted cases pass with any seed.
 - [fixtures](fixtures.md): Fixtures that later releases can open.
+- [releasing-0.6](releasing-0.6.md): An upgrade from 0.5 under load, installs, and the commit that defines each new format.
 - [power-cuts](power-cuts.md): Power cuts on real machines.
 - [quick-ci](quick-ci.md): Running the tests side by side.
 - [plain-layout](plain-layout.md): What was split by subject, and what was not.
