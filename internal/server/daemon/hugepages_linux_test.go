@@ -3,6 +3,7 @@ package daemon
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
@@ -28,6 +29,16 @@ func mappingOf(address uintptr) map[string]string {
 func TestTheHeapAsksForHugePagesWithoutTakingTheMemory(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil || raceDetector {
 		t.Skip("this system or build has no huge pages")
+	}
+	// A node asks as it starts. Here, other tests have left free space at lower addresses, so it takes a new process.
+	const child = "LEDGERLOCK_TEST_HUGE_PAGES"
+	if os.Getenv(child) == "" {
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
+		cmd.Env = append(os.Environ(), child+"=1")
+		if said, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(said), "--- PASS") {
+			t.Fatalf("%v\n%s", err, said)
+		}
+		return
 	}
 	useHugePages()
 	later := untouchedPages(64 << 20)
