@@ -228,7 +228,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [first-release-at-scale](first-release-at-scale.md): The first release's figures on many machines.
 - [separate-machines](separate-machines.md): The slowest commits when each server has its own machine.
 - [where-the-time-goes](where-the-time-goes.md): A whole fleet on separate machines, by phase, beside the least that they could need.
-- [thousand-machines](thousand-machines.md): The drill on 500 machines, and its rehearsals.
+- [thousand-machines](thousand-machines.md): The drill on 500 machines, for releases 0.4 and 0.6, and its rehearsals.
 - [peers-as-a-fleet](peers-as-a-fleet.md): Valkey, PostgreSQL, NATS and etcd with 60,000 mutual TLS clients.
 - [the-load](the-load.md): A real overload, text, and what the load itself costs.
 - [the-tail-at-the-peak](the-tail-at-the-peak.md): A trace of the log and the store at the peak, and where each byte and microsecond goes.

@@ -165,3 +165,7 @@ The second column differs in two ways at once, so it does not say whether twelve
 - **A late reply must count.** An authentic one with a forgotten tag is thrown away, since it may be a replay. It could still be taken as a sign of congestion, and a probe's socket could stay open for longer. The longest gap of 7 s may need to grow too.
 - **The first seconds should have fewer packets.** A watch's first read repeats the application's, and its time to connect could come with that read. A client that has just started could wait longer than 200 ms before it probes.
 - **The farm.** Its tunnel passes far fewer packets than a server's own card would, and its limit on files forces 96 nodes, whose links to each other share nothing.
+
+## With clients that double their waits
+
+The question: does [that change](deep-queues.md) end the collapse of 900,000 watching appliances on 96 nodes? Its model has 10,000 on loopback, and only these hosts have the tunnels that collapsed. It takes the same 73 machines, for one run.

@@ -1,6 +1,6 @@
 # Earlier releases on up to 48 nodes
 
-These runs came before this release's anchors, commit path and failover. [The sizing](../docs/scale.md#sizing) rests on them, and that page says how the machines were.
+These runs came before release 0.4's anchors, commit path and failover. [The sizing](../docs/scale.md#sizing) rests on them, and that page says how the machines were.
 The load is the [standard one](../benchmarks/README.md#method), from machines of its own, with default settings. Each node leads one shard. [Another entry](separate-machines.md) traces the slowest commits.
 
 ## Adding nodes

@@ -457,3 +457,224 @@ It was of `6f58867e`, before the patch for [starved fleets](starved-fleets.md), 
 - The replaced node took 53 s to be healthy. Its last copy came from a starved node.
 
 A power cut on the farm keeps tmpfs, so we delete the anchor's memory before it starts again.
+
+```
+10s measure
+    everyone:                    9345 verdicts/s, 0 closed, p50 17.5 ms, p99 270.3 ms, max 1897.2 ms
+40s save node-1,node-7,node-3,node-4,anchor-1
+    everyone:                    9251 verdicts/s, 0 closed, p50 28.6 ms, p99 111.4 ms, max 335.0 ms
+45s save-appliances
+    everyone else:               9149 verdicts/s, 0 closed, p50 23.1 ms, p99 180.8 ms, max 444.0 ms
+    their slowest second:        p50 23.4 ms, p99 274.6 ms, max 444.0 ms
+50s cut
+    everyone else:               7467 verdicts/s, 0 closed, p50 19.6 ms, p99 911.2 ms, max 3116.4 ms
+    their slowest second:        p50 17.8 ms, p99 2463.6 ms, max 3116.4 ms
+110s heal
+    time to a verdict:           5583 in doubt, p50 1819.0 ms, p99 2790.0 ms, max 3288.0 ms
+    everyone else:               7517 verdicts/s, 0 closed, p50 14.8 ms, p99 1499.2 ms, max 4156.7 ms
+    their slowest second:        p50 14.6 ms, p99 2863.8 ms, max 3489.1 ms
+125s rotate
+    everyone:                    9410 verdicts/s, 0 closed, p50 14.9 ms, p99 253.3 ms, max 847.3 ms
+130s emergency
+    everyone:                    8129 verdicts/s, 109 closed, p50 351.7 ms, p99 6491.4 ms, max 12342.0 ms
+145s lose-intent
+    time to learn what committed: 560 clients, of which 286 read commits that they had lost, p50 224.4 ms, p99 9322.4 ms, max 13197.4 ms
+    their fences' advances, ever: 666 in all, at most 3 on one object
+    everyone else:               9271 verdicts/s, 307 closed, p50 16.4 ms, p99 2330.1 ms, max 17392.3 ms
+    their slowest second:        p50 17.6 ms, p99 11203.0 ms, max 13255.2 ms
+152s restore-appliances
+    time to learn what committed: 550 clients, of which 523 read commits that they had lost, p50 386.5 ms, p99 14564.5 ms, max 14662.3 ms
+    their fences' advances, ever: 1240 in all, at most 4 on one object
+    everyone else:               9039 verdicts/s, 0 closed, p50 19.0 ms, p99 1864.0 ms, max 13222.3 ms
+    their slowest second:        p50 18.2 ms, p99 2933.2 ms, max 13222.3 ms
+159s clone-appliances
+    everyone else:               9084 verdicts/s, 1 closed, p50 19.5 ms, p99 2349.9 ms, max 10073.1 ms
+    their slowest second:        p50 15.7 ms, p99 3724.9 ms, max 4391.9 ms
+165s restore node-1,anchor-1
+    everyone:                    9385 verdicts/s, 12 closed, p50 22.6 ms, p99 1379.0 ms, max 18633.0 ms
+190s restore-shard node-7,node-3,node-4
+    shard 7:                     no verdict, 4047 in doubt, p50 2963.0 ms, p99 7160.0 ms, max 10813.0 ms after the next step
+    the other shards:            8983 verdicts/s, 0 closed, p50 24.7 ms, p99 5592.6 ms, max 8290.6 ms
+210s return node-7,node-3,node-4
+    everyone:                    9498 verdicts/s, 1125 closed, p50 17.7 ms, p99 20459.6 ms, max 27333.8 ms
+235s reboot anchor-1,anchor-2,anchor-3
+    everyone:                    no verdict, 28000 in doubt, p50 703.0 ms, p99 1536.0 ms, max 3045.0 ms after the next step
+245s resume
+    everyone:                    10064 verdicts/s, 30 closed, p50 19.8 ms, p99 10431.4 ms, max 13015.0 ms
+275s partition
+    everyone else:               7455 verdicts/s, 0 closed, p50 16.0 ms, p99 105.0 ms, max 469.2 ms
+    their slowest second:        p50 16.3 ms, p99 288.0 ms, max 469.2 ms
+315s partition-ends
+    time to a verdict:           5600 in doubt, p50 1389.0 ms, p99 2854.0 ms, max 4075.0 ms
+    everyone else:               7471 verdicts/s, 0 closed, p50 21.7 ms, p99 76.8 ms, max 376.0 ms
+    their slowest second:        p50 17.8 ms, p99 118.8 ms, max 250.2 ms
+335s power-cut node-2,anchor-2
+    everyone:                    9282 verdicts/s, 0 closed, p50 16.9 ms, p99 975.9 ms, max 4805.6 ms
+360s slow-disk node-1
+    the first 3s:                9273 verdicts/s, 0 closed, p50 20.4 ms, p99 2232.7 ms, max 3737.1 ms
+    after that:                  9367 verdicts/s, 0 closed, p50 18.5 ms, p99 585.3 ms, max 3335.9 ms
+390s slow-ends node-1
+    everyone:                    9345 verdicts/s, 0 closed, p50 16.0 ms, p99 46.6 ms, max 175.1 ms
+405s slow-network node-2
+    the first 3s:                9285 verdicts/s, 0 closed, p50 18.0 ms, p99 98.9 ms, max 142.7 ms
+    after that:                  9325 verdicts/s, 0 closed, p50 22.4 ms, p99 117.5 ms, max 224.9 ms
+435s slow-ends node-2
+    everyone:                    9320 verdicts/s, 0 closed, p50 18.0 ms, p99 588.5 ms, max 1703.5 ms
+450s destroy node-5,anchor-5
+    everyone:                    9322 verdicts/s, 0 closed, p50 17.2 ms, p99 105.3 ms, max 1648.9 ms
+520s replace node-5,anchor-5
+    everyone:                    9308 verdicts/s, 0 closed, p50 24.5 ms, p99 328.8 ms, max 1842.8 ms
+in the whole timetable: 99.2% of 10412976 answers came by datagram, for 18448707 datagrams sent; 63623 handshakes
+5653809 versions that the audit read
+28000 objects, 5653809 versions, 5788252 calls, 61003 unknown, 5653248 committed, 6044 closed, 5079 not sent, 62878 answered
+Every promise was kept.
+```
+
+### The run
+
+It is of `152375f3`, whose product is release 0.6. **We asked for 1,000 machines once, and the farm refused more than 500 for the fourth time.** So it has the 15 servers, and 485 machines with 124 appliances each. The last of those has the admin too.
+
+**Every condition passed,** with 21,802,625 versions. Without faults p99 was 35 ms, and 3 of those 80 seconds had over 50. The storm took 1.47 s, and the others' slowest second in it had 41 ms, so both goals are met, the first narrowly.
+Of all answers 99.5% came by datagram. An idle appliance pings for its ID, so a commit has two answers and three datagrams.
+
+The farm delays a packet to a peer that has had none for half a minute, and an appliance that is cut off sends nothing. So every machine sent one small datagram to each server's discard port every 10 s.
+
+| | Release 0.4, over TLS, with anchors apart | This run |
+|---|--:|--:|
+| Time stolen from the nodes: the median, and the worst | 4%, 9% | 10%, 27% |
+| From the fleet's machines | 1%, 18% | 2%, 47% |
+| No fault: p50, p99 | 14, 34 ms | 13, 35 ms |
+| The storm: p99, and the others' slowest second | 0.86 s, 76 ms | 1.47 s, 41 ms |
+| An emergency rotation: p99, and the worst | 137 ms, 0.4 s | 92 ms, 0.8 s |
+| Learning what committed, at p99: a lost intent, and a restored disk | 120, 216 ms | 191, 385 ms |
+| The last verdict after `resume` begins | 0.8 s | 3.0 s |
+| The slowest call in the power cut | 1.6 s | 0.7 s |
+| From a replacement's start until the cluster is healthy | 13 s | 29 s |
+
+- **The storm is slower than over TLS, and gentler.** Its last verdict came after 1.51 s, just behind p99, so we take the clients' gap between tries for the limit.
+- **The emergency rotation took 58,711 handshakes, and five seconds had a p99 of 61 to 140 ms.** So the rehearsal's 6.5 s is not the nodes' share, which was the same in both runs. Its machines had 15 times the appliances on three times the cores, and worse hosts.
+- **Every appliance dials while the anchors wait for `resume`.** The nodes then held 60,091 connections, in place of 300, and the largest took 1,033 MiB. For a moment afterwards, three new links between servers timed out.
+- **The nodes judge each other all the time on such hosts.** They called themselves slow 209 times, and handed over a shard 394 times, 21 of them in the 80 s without faults.
+- **So the condition about the slow network shows little.** That node was starved, and often slow already. It gave up its shard 0.4 s after the delay began, and logged a shortage of processor time as the reason. The slow disk was named for what it was, after 1.7 s.
+- **The waits of 16 and 25 s were no calls.** Both were of IDs that nobody held any more, a restored appliance's and a killed clone's. Each ended within 80 ms of that appliance's next call.
+- **A false alarm, for 4 s.** A restored node reported "150 versions have damaged contents that no peer could supply", while it was still copying from its peers. The first run had that too, from a copy that was taken while segments were deleted.
+- The farm took from second 480 to 490 for the heal, and the first verdicts came at 485.
+
+This is where the servers' time went, from second 20 to 100. Of the fleet's machines, 47 lost over 10%.
+
+```
+  own  other iowait   idle stolen     in/s    out/s  Mbit/s resent/s dropped/s   disk
+  17%    20%     7%    50%   6.1%    20846    20113     134        1         0    38% node-1
+  12%    18%     6%    37%  27.1%    12832    11162      88        1         0    34% node-2
+  16%    18%     6%    40%  20.0%    21351    19788     140        1         0    34% node-3
+  19%    20%     7%    44%   9.3%    23683    22220     160        0         0    40% node-4
+  17%    21%     6%    41%  14.5%    23607    22012     154        1         0    36% node-5
+  13%    17%     8%    52%  10.5%    16102    15889      92        0         0    38% node-6
+  18%    21%     6%    45%   9.6%    25246    23563     177        1         0    34% node-7
+  18%    21%     7%    45%   9.4%    23569    22150     167        2         0    37% node-8
+  17%    20%     6%    44%  13.1%    18809    17175     128        0         0    34% node-9
+  20%    23%     6%    45%   6.0%    26920    25274     176        0         0    34% node-10
+  12%    16%     6%    41%  24.3%    14013    12867      90        1         0    34% node-11
+  20%    21%     7%    39%  12.3%    26574    24604     184        0         0    39% node-12
+  18%    21%     7%    48%   6.5%    23460    22648     143        0         0    36% node-13
+  19%    21%     6%    45%   8.8%    28264    26779     191        0         0    35% node-14
+  14%    18%     7%    40%  21.3%    14750    13645     104        1         0    37% node-15
+```
+
+From second 571 on, the steps have their real times, except that the lines for all requests keep the planned ones. The admin allowed for the replacement from second 870.
+
+```
+20s measure
+    everyone:                    19984 verdicts/s, 0 closed, p50 12.5 ms, p99 34.6 ms, max 479.9 ms
+    all requests:                100.0% of 3259823 answers came by datagram, for 4993216 datagrams sent; 0 handshakes
+100s save node-1,node-6,node-11,node-15,node-7,node-8,anchor-1,anchor-6,anchor-11
+    everyone:                    19963 verdicts/s, 0 closed, p50 12.3 ms, p99 43.3 ms, max 202.4 ms
+    all requests:                100.0% of 203288 answers came by datagram, for 313682 datagrams sent; 0 handshakes
+105s save-appliances
+    everyone else:               19622 verdicts/s, 0 closed, p50 12.7 ms, p99 30.1 ms, max 344.4 ms
+    their slowest second:        p50 13.1 ms, p99 35.5 ms, max 133.1 ms
+    all requests:                100.0% of 409676 answers came by datagram, for 619758 datagrams sent; 0 handshakes
+115s cut
+    everyone else:               15986 verdicts/s, 0 closed, p50 11.1 ms, p99 30.1 ms, max 580.3 ms
+    their slowest second:        p50 13.1 ms, p99 88.5 ms, max 171.4 ms
+    all requests:                100.0% of 3931745 answers came by datagram, for 6963692 datagrams sent; 0 handshakes
+235s heal
+    time to a verdict:           11990 in doubt, p50 650.0 ms, p99 1470.0 ms, max 1513.0 ms
+    everyone else:               16038 verdicts/s, 0 closed, p50 12.9 ms, p99 32.8 ms, max 698.0 ms
+    their slowest second:        p50 14.9 ms, p99 41.2 ms, max 248.3 ms
+    all requests:                100.0% of 839231 answers came by datagram, for 1291221 datagrams sent; 737 handshakes
+255s rotate
+    everyone:                    19889 verdicts/s, 1 closed, p50 11.4 ms, p99 29.7 ms, max 375.5 ms
+    all requests:                100.0% of 406448 answers came by datagram, for 606810 datagrams sent; 7 handshakes
+265s emergency
+    everyone:                    19975 verdicts/s, 76 closed, p50 14.7 ms, p99 92.2 ms, max 796.4 ms
+    all requests:                72.9% of 438986 answers came by datagram, for 781084 datagrams sent; 58711 handshakes
+275s lose-intent
+    time to learn what committed: 1200 clients, of which 620 read commits that they had lost, p50 92.0 ms, p99 191.3 ms, max 319.2 ms
+    their fences' advances, ever: 1468 in all, at most 3 on one object
+    everyone else:               19601 verdicts/s, 0 closed, p50 11.7 ms, p99 34.5 ms, max 443.3 ms
+    their slowest second:        p50 12.1 ms, p99 46.4 ms, max 193.8 ms
+    all requests:                98.6% of 409944 answers came by datagram, for 629387 datagrams sent; 3132 handshakes
+285s restore-appliances
+    time to learn what committed: 1199 clients, of which 1199 read commits that they had lost, p50 190.1 ms, p99 384.5 ms, max 4888.4 ms
+    their fences' advances, ever: 2662 in all, at most 4 on one object
+    everyone else:               19601 verdicts/s, 0 closed, p50 11.9 ms, p99 44.0 ms, max 298.3 ms
+    their slowest second:        p50 12.7 ms, p99 71.1 ms, max 209.7 ms
+    all requests:                99.2% of 407956 answers came by datagram, for 621377 datagrams sent; 1330 handshakes
+295s clone-appliances
+    everyone else:               19892 verdicts/s, 0 closed, p50 12.0 ms, p99 35.2 ms, max 16074.4 ms
+    their slowest second:        p50 13.2 ms, p99 48.6 ms, max 264.7 ms
+    all requests:                100.0% of 406639 answers came by datagram, for 625565 datagrams sent; 127 handshakes
+305s restore node-1,node-6,node-11,anchor-1,anchor-6,anchor-11
+    everyone:                    20024 verdicts/s, 4 closed, p50 13.3 ms, p99 49.8 ms, max 24874.3 ms
+    all requests:                100.0% of 1029416 answers came by datagram, for 1619654 datagrams sent; 138 handshakes
+330s restore-shard node-15,node-7,node-8
+    shard 15:                    no verdict, 4035 in doubt, p50 2962.0 ms, p99 3117.0 ms, max 3177.0 ms after the next step
+    the other shards:            19835 verdicts/s, 0 closed, p50 13.9 ms, p99 122.6 ms, max 5907.2 ms
+    all requests:                100.0% of 1099575 answers came by datagram, for 2327636 datagrams sent; 166 handshakes
+355s return node-15,node-7,node-8
+    everyone:                    20162 verdicts/s, 835 closed, p50 11.8 ms, p99 2956.8 ms, max 28083.9 ms
+    all requests:                100.0% of 1235862 answers came by datagram, for 2036369 datagrams sent; 16 handshakes
+385s reboot anchor-1,anchor-11,anchor-12,anchor-13,anchor-2,anchor-3,anchor-6,anchor-7,anchor-8
+    everyone:                    no verdict, 60000 in doubt, p50 898.0 ms, p99 1972.0 ms, max 2976.0 ms after the next step
+    all requests:                82.3% of 339471 answers came by datagram, for 3831895 datagrams sent; 84266 handshakes
+400s resume
+    everyone:                    21522 verdicts/s, 227 closed, p50 13.4 ms, p99 15684.4 ms, max 17286.2 ms
+    all requests:                100.0% of 900340 answers came by datagram, for 1785061 datagrams sent; 12796 handshakes
+430s partition
+    everyone else:               16027 verdicts/s, 0 closed, p50 11.4 ms, p99 31.6 ms, max 566.3 ms
+    their slowest second:        p50 10.9 ms, p99 50.0 ms, max 130.6 ms
+    all requests:                100.0% of 1650870 answers came by datagram, for 2872069 datagrams sent; 0 handshakes
+480s partition-ends
+    time to a verdict:           12000 in doubt, p50 6422.0 ms, p99 7062.0 ms, max 7309.0 ms
+    everyone else:               16048 verdicts/s, 0 closed, p50 11.3 ms, p99 38.3 ms, max 363.8 ms
+    their slowest second:        p50 25.4 ms, p99 142.6 ms, max 222.7 ms
+    all requests:                100.0% of 2041381 answers came by datagram, for 3182218 datagrams sent; 3 handshakes
+530s power-cut node-2,node-9,node-13,anchor-2,anchor-9,anchor-13
+    everyone:                    20011 verdicts/s, 0 closed, p50 11.9 ms, p99 36.5 ms, max 651.5 ms
+    all requests:                100.0% of 1630022 answers came by datagram, for 2523598 datagrams sent; 2 handshakes
+571s slow-disk node-1
+    the first 3s:                19986 verdicts/s, 0 closed, p50 13.1 ms, p99 161.7 ms, max 634.6 ms
+    after that:                  20004 verdicts/s, 0 closed, p50 12.5 ms, p99 37.7 ms, max 583.6 ms
+    all requests:                100.0% of 1946584 answers came by datagram, for 3044416 datagrams sent; 0 handshakes
+616s slow-ends node-1
+    everyone:                    19979 verdicts/s, 0 closed, p50 11.4 ms, p99 29.8 ms, max 540.9 ms
+    all requests:                100.0% of 1830283 answers came by datagram, for 2792532 datagrams sent; 0 handshakes
+661s slow-network node-2
+    the first 3s:                19957 verdicts/s, 0 closed, p50 12.5 ms, p99 643.0 ms, max 1097.0 ms
+    after that:                  20017 verdicts/s, 0 closed, p50 14.1 ms, p99 44.6 ms, max 427.2 ms
+    all requests:                100.0% of 1834565 answers came by datagram, for 2817553 datagrams sent; 0 handshakes
+706s slow-ends node-2
+    everyone:                    19998 verdicts/s, 0 closed, p50 14.1 ms, p99 40.5 ms, max 395.8 ms
+    all requests:                100.0% of 1831598 answers came by datagram, for 2787239 datagrams sent; 0 handshakes
+751s destroy node-14,anchor-14
+    everyone:                    19991 verdicts/s, 0 closed, p50 13.3 ms, p99 50.0 ms, max 1071.7 ms
+    all requests:                100.0% of 4887379 answers came by datagram, for 7438803 datagrams sent; 0 handshakes
+884s replace node-14,anchor-14
+    everyone:                    20001 verdicts/s, 0 closed, p50 12.9 ms, p99 38.0 ms, max 702.3 ms
+    all requests:                100.0% of 6107655 answers came by datagram, for 9256026 datagrams sent; 0 handshakes
+in the whole timetable: 99.5% of 39078737 answers came by datagram, for 65760861 datagrams sent; 161431 handshakes
+21802625 versions that the audit read
+60000 objects, 21802625 versions, 22231915 calls, 259682 unknown, 21801436 committed, 20463 closed, 13245 not sent, 137089 answered
+Every promise was kept.
+```

@@ -5,6 +5,7 @@ Status: open
 **Found by:** a drill on 22 machines, with 28,000 appliances and 9,333 calls a second, at `6f58867e`.
 
 **How it showed.** For 10 s after an emergency rotation, calls took 350 ms at the median and 6.5 s at p99. That was 1.3 s for clients whose machines were not starved. In release 0.4's drill, on other machines, p99 was 137 ms. No answer was wrong.
+In [the drill on 500 machines](../thousand-machines.md#the-run), with as many appliances for each node but few on each machine, p99 was 92 ms, and the slowest call took 0.8 s.
 
 **Cause.** An emergency rotation drops the ticket key, since its thief could act as any client. So each client's next call waits for a handshake. A fleet over TLS keeps its connections, and pays nothing.
 One server core [completes about 600 handshakes a second](../starved-fleets.md#the-causes).
