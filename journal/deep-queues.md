@@ -59,4 +59,6 @@ That trial, with the third socket, cost nothing else against `80c26693`, in one 
 - If a client's node dies within a minute of a backlog, and few calls have been served since, it may take 20 s to try another. If UDP stops then, TLS takes until the minute is over.
 - Shards have no leaders until the queue has drained. The first three seconds fill it, before any client can know.
 - The watches' handshakes can fill it a second time, since a node gives out their times by its cores. In two runs of four that queue reached 26,000 and 64,000 packets, and the last watch was back after 110 and 138 s.
+- With 4,000 packets a second for 8,000 appliances, the queue stayed full for as long as the limit held, in both runs.
+- Five runs of trial builds that came back late or never failed the history check, and we did not keep their reports. Of five later runs, one failed it, with its limit held past the timetable's end. All of its 1,606 violations were waits for a verdict.
 - Fleets without tickets are [as before](bugs/returning-fleet-fills-the-network.md).
