@@ -1,7 +1,7 @@
 # The checks before release 0.6
 
 Each part had its own tests. Nobody had yet followed the changelog's checklist from end to end, with all of 0.5's programs running.
-Everything here ran on three cores of a machine whose load was mostly over 150, so no time is a measurement.
+Everything here ran on three cores of a shared machine, whose load was at first over 150, so no time is a measurement.
 
 ## An upgrade from 0.5 under load
 
@@ -21,6 +21,13 @@ The checker reads every object's history. Each receipt must be there with its co
 |---|---|--:|--:|--:|--:|
 | 6f58867e | Plain | 33,863 | 0 | 0 | 22 |
 | 64867d52 | Harder | 50,636 | 0 | 0 | 29 |
+| 152375f3, the final code | Plain | 38,144 | 0 | 0 | 21 |
+| 152375f3 | Harder | 50,608 | 0 | 0 | 27 |
+
+In the last plain run the slowest call took 0.43 s. In the harder ones calls waited out each power cut, for up to 10 s.
+
+The last run failed one check: an agent's hook had also run for earlier versions, four times. That was 0.5's agent, with `--confirm-within 6s`, and each time a power cut had fallen into its trial.
+It went back, as it should, but its rollouts had already passed, since 0.5 says `applied` during a trial. It then rejected those versions for good. 0.6 changes both, so that is a reason to upgrade agents soon. No power cut in these runs met an upgraded agent.
 
 Each restore had every verdict up to its time, and the real ones kept the revocations that came after their source.
 Not tried: more than three nodes, systemd, a second admin's `ca.register/`, and a CA that is being replaced.
@@ -54,7 +61,7 @@ The commit is the last that changed what the format holds.
 ## As a new user
 
 - The command was installed from a checkout, from a built archive, and by `go install` from a git URL, and an example was built against that module. Each said 0.6.
-- The README, the demo, the walk-through, and the deployment on five hosts' addresses with a bucket worked as written. The steps for systemd and Docker were not run.
+- On the final code too, the README, the demo, the walk-through, and the deployment on five hosts' addresses with a bucket worked as written. The steps for systemd and Docker were not run.
 - 0.5's examples build unchanged. Each flag that has gone says what to do in its place.
 - The README's test command passed in a fresh clone of 80c26693, on two shared cores at idle priority. It took 59 minutes, and 67 minutes of processor time.
 - Labels' tables, lists of names, trust files and approvers' files were rewritten in about 100 ways, as editors and spreadsheets save them, and 40 selectors were mistyped. None was misread.
@@ -63,7 +70,7 @@ One trap stays, since it is Kubernetes' meaning too: a mistyped exclusion, such 
 
 ## Earlier bugs' scripts
 
-The ten for this release's bugs hold. Of 192 for earlier bugs, 178 held at once. The rest were traced, and none is a regression:
+The ten for this release's bugs hold, on the final code too. Of 192 for earlier bugs, on 80c26693, 178 held at once. The rest were traced, and none is a regression:
 
 | Scripts | Why they did not hold |
 |--:|---|
