@@ -232,6 +232,8 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [peers-as-a-fleet](peers-as-a-fleet.md): Valkey, PostgreSQL, NATS and etcd with 60,000 mutual TLS clients.
 - [the-load](the-load.md): A real overload, text, and what the load itself costs.
 - [the-tail-at-the-peak](the-tail-at-the-peak.md): A trace of the log and the store at the peak, and where each byte and microsecond goes.
+- [figures-of-0.6](figures-of-0.6.md): Every run of 0.6's final code, in turns with 0.5 and Valkey.
+- [figures-before-0.6](figures-before-0.6.md): The performance page until then, with the other peers.
 - [figures-after-datagrams](figures-after-datagrams.md): 0.6 in turns with 0.5 and Valkey: the highest rate, cold commits and storms.
 - [figures-of-0.5](figures-of-0.5.md): What the fixes of 0.5 cost.
 - [figures-of-earlier-releases](figures-of-earlier-releases.md): The figures of the second and third releases.
