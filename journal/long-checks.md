@@ -44,3 +44,8 @@ We had expected the frequent collections to be the cost, and they were not. We k
 
 The script started all 13 steps at once, with nearly three processes for each core. By the table that is over 65 GB. And one scenario alone takes 12 minutes under the race detector, which a third of a core would triple.
 So four lanes now share the cores, with one process for each. The seeds run in turn under `SCHED_IDLE`, and take what the others leave, which at the end is everything.
+
+## The first whole pass
+
+All 13 steps passed on `f1adf2d8` in one run of 1,359 s, on 32 cores beside other tests. It took 33,900 processor seconds, of which `race_scenarios` had 11,592 and the seeds 12,666.
+The processes' resident memory added up to 42 GB at most. The last three lanes ended within a minute of each other.
