@@ -267,3 +267,7 @@ The hot rows count the handovers of the 3 s of warm-up too. A node that was slow
 
 Two things are left. A slow node often gives all of its shards to one peer, five at once in one run, since the choice of a successor does not count the handovers that have just begun. The rule for load then moves some on.
 And with the hot shards, the set-up took 24 to 35 s in place of 10, since half of the fleet makes its first handshake with one node. Four runs were lost to that.
+
+## Release 0.6 beside 0.5
+
+**The question:** the goals for separate machines need three runs of the final code, in turns with 0.5 on the same hosts. Does it serve more within 50 ms, and is any figure worse? That takes the goal's 8 nodes.
