@@ -96,7 +96,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [fleet-overload](fleet-overload.md): The same problem on the event loops.
 - [throttling-for-followers](throttling-for-followers.md): Why an overloaded leader waits for its healthy followers.
 - [slow-machines](slow-machines.md): How a node judges its speed against its peers.
-- [the-tail](the-tail.md): A node that fails at the peak, and how much of the tail on separate machines is their own.
+- [the-tail](the-tail.md): A node that fails at the peak, how much of the tail on separate machines is their own, and 0.6 beside 0.5 there.
 - [placing-leaders](placing-leaders.md): Moving leaders by what their callers would gain, and by load.
 - [when-all-are-slow](when-all-are-slow.md): Electing a leader when every disk is slow.
 - [slow-link-between-nodes](slow-link-between-nodes.md): Forwarding a large call over a slow link.

@@ -271,3 +271,49 @@ And with the hot shards, the set-up took 24 to 35 s in place of 10, since half o
 ## Release 0.6 beside 0.5
 
 **The question:** the goals for separate machines need three runs of the final code, in turns with 0.5 on the same hosts. Does it serve more within 50 ms, and is any figure worse? That takes the goal's 8 nodes.
+
+`152375f3` and 0.5 took three turns each on the same 25 machines: 8 nodes of 4 cores, five anchors of 2, and 12 of 4 for the fleet of 60,000. The MTU was 60,000. Every run had a new cluster, and no answer or head was wrong.
+These hosts were calmer and quicker than the earlier ones, whose bare chain had a median of 10 ms where these had 7. So compare only the two releases.
+
+One run took the first seven rows in turn, as steps of 5 to 12 s. Saturation, for 7 s, and the hot shards, for 16 s with 16 shards, had runs of their own. Each busy loop takes one core, and its row counts from 2 s on.
+Cells are p50 / p99 in ms, with the bare chain's p99 in brackets.
+
+| Commits/s | 0.6, run 1 | Run 2 | Run 3 | 0.5, run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| 200 | 8.1 / 144 (139) | 8.0 / 17 (12) | 7.9 / 14 (10) | 9.5 / 15 (12) | 10.2 / 19 (12) | 10.2 / 24 (14) |
+| 20,000 | 10.4 / 73 (365) | 10.0 / 23 (15) | 10.3 / 22 (14) | 16.8 / 41 (15) | 17.0 / 36 (14) | 16.3 / 43 (15) |
+| 94,000, its first 6 s | 23.7 / 84 (100) | 21.2 / 75 (25) | 20.4 / 66 (22) | 32.8 / 92 (40) | 33.3 / 161 (80) | 31.0 / 500 (106) |
+| And the next 12 | 18.8 / 58 (83) | 17.2 / 39 (17) | 18.4 / 56 (23) | 28.4 / 83 (39) | 29.2 / 78 (35) | 32.4 / 233 (62) |
+| 30,000 | 10.8 / 18 (40) | 9.9 / 15 (20) | 10.3 / 19 (15) | 17.9 / 48 (17) | 17.4 / 37 (16) | 16.8 / 42 (17) |
+| With two loops on an anchor | 11.1 / 21 (27) | 10.6 / 19 (20) | 10.8 / 19 (17) | 18.7 / 41 (15) | 17.7 / 32 (13) | 17.4 / 35 (16) |
+| With four on a node | 11.1 / 25 (25) | 10.5 / 23 (27) | 10.5 / 20 (19) | 18.3 / 49 (24) | 17.9 / 42 (23) | 17.7 / 88 (28) |
+| Half of it on one node's two shards | 12.4 / 25 (14) | 12.5 / 38 (14) | 12.2 / 26 (17) | 21.5 / 71 (14) | 21.8 / 49 (16) | 21.1 / 48 (14) |
+| Saturated | 185,000 | 192,000 | 163,000 | 155,000 | 157,000 | 145,000 |
+
+94,000/s is half of 0.6's saturation in its first two runs, and 60% of 0.5's. In 0.6's third run, the node with the loops had given way before they began.
+0.5's load can't make hot shards, so there 0.6's made them, over TLS. The hot node ran out of open files in at least one of those runs, and turned clients away.
+
+The next table lists each machine that lost 5% or more of its time to its host. `n` is a node, `a` an anchor and `l` a machine of the load.
+
+| Step | 0.6, run 1 | Run 2 | Run 3 | 0.5, run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|---|
+| 200 | n4 62 | n4 5, a1 5 | a1 59, l5 5 | a1 45 | n4 10, a1 12, l8 7 | n1 10, n3 16 |
+| 20,000 | n4 68, l8 38 | n4 15, a1 9 | n4 9, a1 29, l5 10, l8 7 | n4 16, a1 29, l8 5 | n4 10, l8 18 | n1 14, n3 11, l8 10, l11 9 |
+| 94,000, from 6 s on | n4 48, a1 30 | n4 18, a1 13 | n3 18, n4 10, l8 7 | n4 12, a1 23, l8 11 | n4 8, l8 10 | n1 15, n3 17, l5 8, l8 15, l11 10 |
+| 30,000 | n4 47, a1 46, l8 5 | n4 33, a1 7, l8 8 | n3 28, l8 7, l9 5 | n4 14, a1 33, l8 33 | n4 9, a1 6, l8 14 | n1 20, l5 15, l8 15, l11 5 |
+| Loops on a2 | n4 36, a1 26, a2 8, l8 8 | n4 32, a1 35, a2 11, l8 28 | n3 26, a2 6, l8 6 | n4 10, a1 59, l8 9 | n4 5, a1 10, l8 7 | n1 19, l5 5, l8 21, l11 7 |
+| Loops on n3 | n3 8, n4 27, a1 16, l8 24 | n3 8, n4 28, a1 12, l8 15, l9 8 | n3 10 | n3 11, n4 13, a1 66 | n3 9, n4 5, a1 12, l5 18, l8 18 | n1 25, n3 11, l5 16, l8 33, l11 12 |
+| Hot shards | n1 7, l5 7 | n1 9, a2 15, l7 29 | n1 8, n3 6, l7 13, l8 7 | a2 29, l5 8, l7 27 | n1 5, l7 8 | a2 24, a3 5, l7 12, l11 11 |
+| Saturated | n3 6, n7 5, l9 7 | None | n1 35, n3 5, n5 8, l5 9, l8 12, l11 10 | None | None | n1 13, a2 6, l5 8, l8 6, l11 8 |
+
+| Goal | Outcome |
+|---|---|
+| At 20,000/s, p50 within 1.25 times the idle cluster's | **Missed** narrowly: 1.28, 1.25 and 1.30. 0.5 had 1.6 to 1.8. |
+| p99 within 30 ms there | Met in two runs, and **missed** in one. There a node that had given way lost 68% of its time, and a machine of the load 38%. Eight of the load's twelve parts had 22 to 26 ms. |
+| p99 under 50 ms at half of saturation | **Missed** in two runs of three, by 6 and 8 ms, and in the first 6 s of all three. 0.5 had 78 to 233 at that rate. |
+| The idle p50 and the saturation are no worse than 0.5's | Met in each turn. They were 15 to 23% and 13 to 23% better. |
+| Beside a slow anchor or node, p99 under 50 ms and within 1.5 times the calm run's | Met, in every second for the 50 ms. The ratios were 1.0 to 1.2 for the anchor, and 1.42, 1.50 and 1.04 for the node, which gave way after 1.0 and 1.1 s. |
+| The same with hot shards | p99 was under 50 ms in all three. In the second, three single seconds were not, and one part of the load had 198 ms where the others had 24 to 27. Beside the calm steps, which had 8 shards, the ratios were 1.4, **2.5** and 1.4. |
+
+**Not measured again:** 4 and 16 nodes, and hosts that have both a node and an anchor.
+**Not traced:** why the first 6 s after a jump from 20,000/s to 94,000 are slow, even on calm hosts. They had at most one handover.
