@@ -214,6 +214,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [plain-layout](plain-layout.md): What was split by subject, and what was not.
 - [ci-in-lanes](ci-in-lanes.md): Every broken rule in one build, and real processes on cores of their own.
 - [long-checks](long-checks.md): What each check before a release costs, and why its memory grew with every seed.
+- [promises-of-0.6](promises-of-0.6.md): The promises, checked against a record of calls under faults.
 - [seen-and-not-fixed](seen-and-not-fixed.md): Small faults of 0.6 that have no test yet, and two that only a busy CI showed.
 
 ## Measurements
