@@ -6,6 +6,7 @@ Independent use of 0.6 showed these. None lost a commit or gave a wrong verdict.
 |---|---|---|
 | A repaired replica keeps about 85 MB too much | A damaged store on a small disk, once in five runs | It did not show in 12 more runs, with 170 MiB on disks of 300 to 600, four of them with a kill. A copy that starts again leaves nothing behind. It may have been [the files that compactions left open](bugs/put-off-compaction-keeps-its-space.md). |
 | For a few seconds, a restored node's status says that no peer could supply some contents | Restore a copy that was taken while a contents retention deleted segments. [It showed in two drills.](thousand-machines.md#the-run) | The node was still copying them from its peers, and the problem went by itself. |
+| A paused leader is sometimes replaced after 1.4 to 1.9 s | On three idle nodes, pause each leader for 3 s, 2 s after the last pause has ended. [It showed in 5 of 38.](promises-of-0.6.md#what-it-found) | With 8 s between the pauses, all 20 took under 0.5 s. The host was busy, and the cause is not traced. |
 
 ## Why a run of CI failed
 
