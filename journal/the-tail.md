@@ -312,8 +312,8 @@ The next table lists each machine that lost 5% or more of its time to its host. 
 | p99 within 30 ms there | Met in two runs, and **missed** in one. There a node that had given way lost 68% of its time, and a machine of the load 38%. Eight of the load's twelve parts had 22 to 26 ms. |
 | p99 under 50 ms at half of saturation | **Missed** in two runs of three, by 6 and 8 ms, and in the first 6 s of all three. 0.5 had 78 to 233 at that rate. |
 | The idle p50 and the saturation are no worse than 0.5's | Met in each turn. They were 15 to 23% and 13 to 23% better. |
-| Beside a slow anchor or node, p99 under 50 ms and within 1.5 times the calm run's | Met, in every second for the 50 ms. The ratios were 1.0 to 1.2 for the anchor, and 1.42, 1.50 and 1.04 for the node, which gave way after 1.0 and 1.1 s. |
-| The same with hot shards | p99 was under 50 ms in all three. In the second, three single seconds were not, and one part of the load had 198 ms where the others had 24 to 27. Beside the calm steps, which had 8 shards, the ratios were 1.4, **2.5** and 1.4. |
+| Beside a slow anchor or node, p99 under 50 ms and within 1.5 times the calm run's | The 50 ms were met in every second. The ratios were 1.0 to 1.2 for the anchor, and 1.42, **1.503** and 1.04 for the node, which gave way after 1.0 and 1.1 s. |
+| The same with hot shards | p99 was under 50 ms in all three. In the second, four single seconds were not, and one part of the load had 198 ms where the others had 24 to 27. Beside the calm steps, which had 8 shards, the ratios were 1.4, **2.5** and 1.4. |
 
 **Not measured again:** 4 and 16 nodes, and hosts that have both a node and an anchor.
 **Not traced:** why the first 6 s after a jump from 20,000/s to 94,000 are slow, even on calm hosts. They had at most one handover.
