@@ -1,6 +1,6 @@
 # Deep queues
 
-**A returning fleet kept a network with deep queues full for good. Clients that have seen such a queue now double their waits, and keep an early probe's socket open. In a model of 10,000 the queue then drains within a minute. We have not run the 900,000 again.**
+**A returning fleet kept a network with deep queues full for good. Clients that have seen such a queue now double their waits, and keep an early probe's socket open. In a model of 10,000 the queue then drains within a minute. [The 900,000](return-of-a-million.md#with-clients-that-double-their-waits) then took two and a half minutes.**
 
 ## The problem
 

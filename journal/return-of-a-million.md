@@ -169,3 +169,76 @@ The second column differs in two ways at once, so it does not say whether twelve
 ## With clients that double their waits
 
 The question: does [that change](deep-queues.md) end the collapse of 900,000 watching appliances on 96 nodes? Its model has 10,000 on loopback, and only these hosts have the tunnels that collapsed. It takes the same 73 machines, for one run.
+
+**The collapse now ends, but the run failed.** It was of `152375f3`, whose product is release 0.6, at 200 commits/s. The fleet had no added delay. The eight live hosts lost up to 9% of their time, and the fleet's machines 5% at the median and 57% at worst.
+
+| | Goal | Before | Now |
+|---|---|---|---|
+| A head and every verdict | 99% in 20 s | 27% after 80 s, when we stopped | **Missed:** 36% in 20 s, 99% in 131 s, and all in 154 s |
+| A connection for every watch | 3 minutes | 16% by then | **Missed:** 59%. The nodes had 865,000 connections after 4.5 minutes. |
+| `status` always answers | | From as few as 8 nodes | **Missed:** once it did not |
+| A node's memory | 1 GiB, besides connections | 0.7 GiB | **Missed:** 1.17 GiB, with 5,297 connections |
+| Healthy 30 s after the end | | Not reached | **Missed.** It was healthy when we next looked, 3.5 minutes after the end. |
+| No caller waits for 30 s after the end | | Not reached | **Missed** for 177 objects, whose callers waited up to 40 s |
+| The audit | | None | It read all 1,154,749 versions. No answer was wrong, and every watch showed its last commit. |
+
+- **A third came back within 20 s, and half only after 81.** In between, nodes lost their anchors. Each host's tunnel was full, at 85,000 to 155,000 packets a second, and the hosts were a quarter idle.
+- **Backing off is not enough to keep the packets few.** Until the last had its head, an appliance sent 33 datagrams and got 15 answers, where its return needs about three of each. We did not count what those calls were.
+- **The lost site's return was a second crowd.** 365,000 watches still lacked a connection, and the fleet made 724,000 handshakes in that minute. Nodes lost their anchors again, and new commits had a p99 of 41 s. We take that for the cause of the last two misses.
+- The old run was stopped after 80 s, about when this one began to recover. So these two runs alone do not show that the old build would never have.
+
+Each of the 360 processes also reported its late watches. The report is without those lines, and without its examples of the waits.
+
+```
+5s measure
+    everyone:                    206 verdicts/s, 0 closed, p50 32.6 ms, p99 81.2 ms, max 125.7 ms
+    all requests:                100.0% of 400456 answers came by datagram, for 410582 datagrams sent; 0 handshakes
+15s power-off
+    everyone else:               143 verdicts/s, 0 closed, p50 665.7 ms, p99 5646.9 ms, max 7849.2 ms
+    their slowest second:        p50 36.0 ms, p99 6990.7 ms, max 7849.2 ms
+    all requests:                99.5% of 614624 answers came by datagram, for 3803779 datagrams sent; 5709 handshakes
+25s stop ...
+    everyone:                    0 verdicts/s, 0 closed, no samples
+    all requests:                0.0% of 0 answers came by datagram, for 0 datagrams sent; 0 handshakes
+28s start ...
+    everyone:                    0 verdicts/s, 0 closed, no samples
+    all requests:                0.0% of 0 answers came by datagram, for 0 datagrams sent; 0 handshakes
+42s rotate
+    everyone:                    0 verdicts/s, 0 closed, no samples
+    all requests:                0.0% of 0 answers came by datagram, for 0 datagrams sent; 0 handshakes
+46s rotate
+    everyone:                    0 verdicts/s, 0 closed, no samples
+    all requests:                0.0% of 0 answers came by datagram, for 0 datagrams sent; 0 handshakes
+50s power-on
+    new commits:                 232 verdicts/s, 7844 closed, p50 741.6 ms, p99 35917.3 ms, max 110657.0 ms
+    their programs ran:          half after 0.9 s, 90% after 2.7 s, 99% after 5.8 s, the last after 13.5 s
+    pending verdicts:            180065; half after 76.0 s, 90% after 93.6 s, 99% after 127.0 s, the last after 152.3 s
+    a head and every verdict:    323329 (35.93%) of 900000 within 20s; half after 81.3 s, 90% after 95.9 s, 99% after 130.6 s, the last after 154.1 s
+      the last 1%:               20% were in doubt (20% of all), 91% tried several nodes for their heads (68% of all), 52% dialed before those (43% of all), 23% are in shard 80 (1% of all), 1% are in the part from number 177500 (0% of all)
+      for each appliance:        0.84 connections, 0.76 handshakes, of which 0.06 ended unanswered and 0.24 later
+      their requests:            94.2% of 13740501 answers came by datagram, for 29780949 datagrams sent
+      processor time for each:   4.38 ms of the nodes', 14.78 ms of its own
+    a connection for the watch:  535431 (59.49%) of 900000 within 3m0s; half after 82.2 s, 90% after 169.9 s, 99% after 179.1 s, the last after 180.0 s
+      the last 1%:               20% were in doubt (20% of all), 77% tried several nodes for their heads (68% of all), 37% dialed before those (43% of all), 2% are in shard 18 (1% of all), 12% are in the part from number 245000 (0% of all)
+      for each appliance:        0.19 connections, 0.19 handshakes, of which 0.00 ended unanswered and 0.05 later
+      their requests:            96.5% of 4380680 answers came by datagram, for 4809350 datagrams sent
+      processor time for each:   0.98 ms of the nodes', 3.04 ms of its own
+    status, on a new connection: 24 answers, each from 8 nodes or more, p50 5328.7 ms, p99 10027.6 ms, max 10027.6 ms
+    the largest node:            1197 MiB, with 5297 connections
+    all requests:                94.8% of 18121234 answers came by datagram, for 34590360 datagrams sent; 848400 handshakes
+230s start ...
+    connections of a node:       2320 to 15770 by the next step, with 96 nodes answering, and not spread out
+    without the 95 once slow:    6718 to 6718 by the next step, with 96 nodes answering, and spread out after 6 s
+    everyone:                    256 verdicts/s, 3058 closed, p50 559.9 ms, p99 41065.9 ms, max 59351.7 ms
+    their slowest second:        p50 259.2 ms, p99 49254.6 ms, max 58971.2 ms
+    all requests:                86.6% of 4393149 answers came by datagram, for 6853596 datagrams sent; 723857 handshakes
+in the whole timetable: 93.5% of 23529463 answers came by datagram, for 45658317 datagrams sent; 1577966 handshakes
+1154749 versions that the audit read
+900000 objects, 1154749 versions, 11846741 calls, 5076387 unknown, 1154749 committed, 141435 closed, 41783 not sent, 5432387 answered
+Error: admin.digest: "290s end: the cluster is not healthy\nno reply yet, and the node says \"shard 45 has no leader that node 13 can reach\": context deadline exceeded"
+50s power-on: 364569 watches were not back within 3m0s
+status got no answer 1 times
+node-35 passed its memory budget
+the history breaks promises:
+177 against "every call and every UNKNOWN ends once faults stop"
+```
