@@ -66,8 +66,8 @@ Cold commits had 12,000 isolated clients, with 2,048 calls in flight, on 3 serve
 
 | System | A second | Server µs |
 |---|--:|--:|
-| 0.6, with 100% by datagram | 38,523; 38,651 | 72; 74 |
-| Valkey | 9,782; 9,331 | 305; 320 |
+| 0.6, with 100% by datagram | 38,523; 38,651; 43,217 | 72; 74; 67 |
+| Valkey. The third pair ran on the next section's VM. | 9,782; 9,331; 9,772 | 305; 320; 305 |
 | 0.5 | 3,263; 3,212 | 839; 874 |
 
 The overload is [the earlier command](socket-to-log.md#an-overload), for 18 s, with 120,000/s from the ninth second to the thirteenth. The peak is the best of the steps before that. 99.6% of the answers or more came by datagram.
@@ -80,6 +80,35 @@ The overload is [the earlier command](socket-to-log.md#an-overload), for 18 s, w
 | 1 | 100,000 | 46,200 | 37.1; 43.1; 50.6; 54.8; 53.2 | 103% | 1,049; 214; 14 | 20 |
 
 **The earlier 117% flattered us.** It had one object for each client, so no more than 60,000 calls could wait. With five, the nodes get the whole rate, and their useful work halves. We did not run 0.5 here, or trace where the time goes.
+
+## Usual loads, failovers, growth and restores
+
+These took turns on one VM's disk. Under 3 core-seconds were stolen from each run.
+
+| Load | System | p50, ms | p99, ms | The worst call, ms | Server µs |
+|---|---|--:|--:|--:|--:|
+| A fleet at 20,000/s | 0.6 | 4.09; 4.17; 4.02 | 8.2; 8.4; 7.7 | 31; 30; 40 | 355; 361; 355 |
+| | 0.5 | 5.23; 5.28; 5.16 | 10.0; 9.8; 9.5 | 23; 20; 22 | 299; 294; 291 |
+| | Valkey | 5.23; 4.89; 6.10 | 47; 44; 47 | 61; 61; 73 | 228; 224; 247 |
+| 24 nodes and 96 shards | 0.6 | 15.0; 14.7; 16.0 | 30.9; 29.7; 33.7 | 59; 60; 69 | 356; 337; 381 |
+| | 0.5 | 16.8; 16.5; 18.3 | 32.1; 31.6; 36.3 | 76; 67; 80 | 335; 335; 363 |
+| `PARTS=10 failover.sh kill 100000 --fleet` | 0.6 | 15.9; 15.6; 13.5 | 49; 51; 38 | 519; 530; 457 | |
+| The same with `pause` | 0.6 | 14.2; 13.9; 13.9 | 430; 429; 430 | **1,036**; 983; 916 | 82; 82; 82 |
+| Three sites, for 6 s with 10,000 objects, from the leader's | 0.6 | 15.6; 15.2; 16.0 | 20.3; 20.8; 21.8 | 33; 33; 37 | |
+| From the second site | 0.6 | 26.2; 25.7; 26.4 | 33.0; 31.0; 32.3 | 45; 43; 45 | |
+
+At 20,000/s, 0.6's p99 is 6 to 9 ms in two seconds of three, and 10 to 17 in the third. 0.5 has no such period, and we did not trace it. A commit there takes a fifth more CPU than in 0.5.
+The failovers' rate is nine tenths of the highest that held on a disk, and about two thirds of [an earlier saturation](the-tail.md#a-node-that-fails-under-load). `cut` did not run, since that VM lacked `nft`.
+
+`restore.sh LEDGERLOCK 1000000 fetch` had 1,425 MB in service after 6.5, 7.1 and 7.6 s. That is 219, 200 and 187 MB/s, in 1.04, 1.05 and 1.02 times the live disk.
+
+| `FILL_RATE=40000 WINDOW_S=45 SETTLE_S=15 grow.sh 20000`, with 12 server cores | First | Second |
+|---|--:|--:|
+| Balanced after, s | 33 | 31 |
+| The largest disk over the mean, when the load ended, and 15 s later | 1.06, 1.12 | 1.06, 1.06 |
+| The total over what three nodes would hold, at those times | **1.35**, 1.08 | **1.33**, 1.00 |
+| p99 of the window, and of its worst second, ms | 41, 114 | 25, 155 |
+| Seconds with a p99 over 50 ms | 6 | 1 |
 
 ## Before the final code
 
