@@ -1,7 +1,7 @@
 # The figures of 0.6
 
-**A fleet's highest rate is 1.1 times that of Valkey, and of 0.5.** The goal was twice Valkey's. Cold commits and storms gained much more, and watchers lost a little.
-This has every run behind [the performance page](../docs/performance.md). No run was repeated or left out, but for a short first one on each VM.
+**A fleet's highest rate is 1.1 times that of Valkey, and of 0.5.** The goal was twice Valkey's. Cold commits and storms gained much more, and watchers lost a little. An overload at the full rate misses its goal clearly.
+This has every run behind [the performance page](../docs/performance.md). No run was repeated or left out, but for short first ones on a VM, which warmed it or tried the scripts.
 
 ## Method
 
@@ -79,7 +79,18 @@ The overload is [the earlier command](socket-to-log.md#an-overload), for 18 s, w
 | 5, with `1edf06df` on another VM | 120,000 | 15,700 | 7.3; 0.6; 0.1; 0; 2.7 | **14%** | 1,044; 1,049; 618; 61; 62 | 501 |
 | 1 | 100,000 | 46,200 | 37.1; 43.1; 50.6; 54.8; 53.2 | 103% | 1,049; 214; 14 | 20 |
 
-**The earlier 117% flattered us.** It had one object for each client, so no more than 60,000 calls could wait. With five, the nodes get the whole rate, and their useful work halves. We did not run 0.5 here, or trace where the time goes.
+**The earlier 117% flattered us.** It had one object for each client, so no more than 60,000 calls could wait. With five, the nodes get the whole rate, and their useful work halves. We did not trace where the time goes.
+
+Another VM ran that overload in three turns, with four nodes, five objects for each client, and steps of 32,000, 40,000, 48,000 and 56,000/s. At most 1.2 core-seconds were stolen.
+
+| System | The peak | Commits a second in the overload | Share of the peak | Calls that ended as unknown | p99 in the second and third second after, ms |
+|---|--:|--:|--:|--:|--:|
+| 0.6, with 99.9% by datagram | 41,300; 42,800; 43,000 | 33,300; 23,400; 28,000 | 81; 55; 65% | 22,050; 33,974; 26,225 | 342, 32; 610, 34; 700, 35 |
+| 0.6, with `--tls-only` | 33,500; 30,100; 29,100 | 24,600; 15,700; 19,200 | 73; 52; 66% | 2,789; 6,099; 9,176 | 241, 31; 174, 31; 259, 32 |
+| 0.5 | 37,600; 34,900; 33,800 | 25,300; 29,500; 23,400 | 67; 85; 69% | 3,181; 5,878; 5,179 | 350, 26; 206, 16; 1,032, 23 |
+
+**Datagrams commit more than TLS in each turn, and keep the same share of their peak, but leave three to eight times as many calls in doubt.** Their tail also returns a little later. Over TLS, 0.6 commits a quarter less than 0.5.
+No step had a p99 under 50 ms, and the last ones were overloads already, so these peaks may be low, and the shares high.
 
 ## Usual loads, failovers, growth and restores
 
@@ -109,6 +120,15 @@ The failovers' rate is nine tenths of the highest that held on a disk, and about
 | The total over what three nodes would hold, at those times | **1.35**, 1.08 | **1.33**, 1.00 |
 | p99 of the window, and of its worst second, ms | 41, 114 | 25, 155 |
 | Seconds with a p99 over 50 ms | 6 | 1 |
+
+## A million objects
+
+These are single runs of `rollouts -objects 1000000`, on the last overloads' VM, with everything on tmpfs. At most 3.3 core-seconds were stolen. We ended the second after its rollout. Waves and the exporter did not run, for lack of time.
+
+| Flags | Seconds, and the peak in MB |
+|---|---|
+| `-reports=false -brief` | Creating 21.6, 375; `audit` 15.6, 301; `rollout --from` 41.1, 420; a revert 39.2, 447 |
+| `-approved -kinds 1000 -brief` | Creating 20.6, 405; `approve new` 41.4, 354; `sign` 27.9, 316; `pack` 15.3, 373; `rollout --from` **70.6**, 429 |
 
 ## Before the final code
 
