@@ -50,8 +50,10 @@ The checker was itself given falsified records: 25 kinds for calls, 7 for restor
 - `RefreshLabels` panicked on a nil directory. That came from reading the changes since `80c26693`, and is fixed. None of those changes eased a test.
 - The simulator's `checkBoots` is stricter since `a1d3aac7`. With the anchor's test of the boot taken out, it failed 7 times in 150 seeds.
 
-Two rules of the check were wrong at first. One held that a write is closed as `resolved` only during an `Open`, but an `Open` that its caller has given up may arrive later. It now allows that, for the same name only.
+Two rules of the check were wrong at first. One held that a write is closed as `resolved` only during an `Open`, but an `Open` that its caller has given up may arrive later. It now allows that, for the same name only. A second reader agreed.
 The other falsified a `Lookup` that had been the first to see its verdict, which is then no lie.
+
+On the same code, 3,000 new seeds of the simulator passed. With 20 new seeds for each story, [one run failed](seen-and-not-fixed.md), by a needless closure.
 
 ## What it did not check
 
