@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -288,4 +290,46 @@ func TestARestoreFromBeforeTheUpgradeFindsTheRecord(t *testing.T) {
 	first.run(failed, restore...).says("keep the 1 revocation")
 	check(t, os.RemoveAll(record))
 	first.run(failed, restore...).says("is not there", recordIsLost)
+}
+
+// hangRecord makes every reading of the record wait for ever in a system call, as on a mount whose server is down.
+func (c cluster) hangRecord() {
+	entries := must(filepath.Glob(c.Path("record/*/0001/000000/*")))
+	check(c.t, os.Remove(entries[len(entries)-1]))
+	check(c.t, syscall.Mkfifo(entries[len(entries)-1], 0o600))
+}
+
+func TestNoCommandHangsOnTheRecordsDirectory(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Production: true})
+	first := c.admin()
+	a1 := first.enroll("a1", "--write", "a1/")
+	c.hangRecord()
+	first.run(unknown, "revoke", "a1", "--timeout", "8s").says("the change is in force", "has not answered")
+	a1.isRevoked("a1/x")
+	c.reboot(c.Machines()...)
+	c.allAnswer()
+	first.resume("--timeout", "12s")
+	c.flawless()
+	first.run(ok, "record", "restart", c.Path("anew"), "--timeout", "8s")
+	c.recordRevokes(c.Path("anew"), "a1")
+}
+
+func TestARecordIsReadForAsLongAsItsPlaceAnswers(t *testing.T) {
+	t.Parallel()
+	s3, c := objects.S3For(t), start(t, local.Options{Production: true})
+	first := c.admin()
+	record := must(adminrecord.Open(c.Path("record"), first.ownCredentials(), patience))
+	for range 160 {
+		must(record.Append(patient(t), "", new(pb.RecordEntry)))
+	}
+	first.wrapper = append([]string{"env"}, s3.Env()...)
+	first.run(ok, "record", "move", objects.Bucket+"/records/")
+	c.reboot(c.Machines()...)
+	c.allAnswer()
+	s3.Inject(func(*http.Request) objects.Fault { // The entries then take five rounds, and no answer takes a third of the time-out.
+		time.Sleep(time.Second)
+		return objects.None
+	})
+	first.run(failed, "resume", "--timeout", "15s").says("The record shows no rollback")
 }

@@ -107,6 +107,26 @@ func TestAfterSnapshotsOfEveryDiskAClientsProofVetoesResume(t *testing.T) {
 	}
 }
 
+func TestAfterSnapshotsOfEveryDiskTheRecordVetoesResume(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Production: true, Shards: 1})
+	a1 := c.admin().enroll("a1", "--write", "a1/")
+	swap := c.snapshot(c.Machines()...)
+	c.admin().run(ok, "revoke", "a1")
+	cutPowerAndSwap := func() {
+		c.each(c.Machines(), c.PowerOff)
+		swap()
+		c.each(c.Machines(), c.restart)
+		c.allAnswer()
+	}
+	cutPowerAndSwap()
+	c.admin().run(failed, "resume").says("the cluster has gone back: the record", "of access", "Put back the newer disks")
+	cutPowerAndSwap()
+	c.admin().run(failed, "resume").says("The record shows no rollback", "UNKNOWN: whether all hosts were put back")
+	c.admin().resume()
+	a1.isRevoked("a1/x")
+}
+
 func TestAnchorsThatRememberExposeSnapshotsOfEveryDisk(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Production: true})

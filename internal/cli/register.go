@@ -31,13 +31,22 @@ func (f *ClientFlags) NewRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile
 // Keeper keeps the admins' record. The time-out starts afresh at each step of a long job.
 func (c *Invocation) Keeper() *adminrecord.Keeper {
 	k := *c.keeper
-	k.Progress = func() { c.Timer.Reset(c.Timeout) }
+	k.Progress = func() {
+		if c.Timer.Stop() { // One that the command has stopped stays so.
+			c.Timer.Reset(c.Timeout)
+		}
+	}
 	return &k
 }
 
 // Admin is the client's, with the command's own Keeper.
 func (c *Invocation) Admin() *admin.Client {
 	return admin.On(host.Real, c.keeper.Admin.Credentials.CA.Cluster, c.keeper.Pool, c.Keeper())
+}
+
+// UnrecordedAdmin is Admin for a series of changes that must not wait for the record. The caller records them afterwards.
+func (c *Invocation) UnrecordedAdmin() *admin.Client {
+	return admin.On(host.Real, c.keeper.Admin.Credentials.CA.Cluster, c.keeper.Pool, nil)
 }
 
 // recordGrace is how long a command spends on the record when its result does not depend on that.
@@ -56,6 +65,9 @@ func (c *Invocation) RecordAfter(failure error) error {
 func (c *Invocation) NoteAccess() {
 	if c.keeper.Admin.Credentials.Identity.Role != pki.Admin {
 		return
+	}
+	if c.Timer.Stop() { // A record that is silent must not use up the command's time.
+		defer c.Timer.Reset(c.Timeout)
 	}
 	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(c.Ctx), recordGrace, link.Timeoutf("timed out after %s", recordGrace))
 	defer cancel()

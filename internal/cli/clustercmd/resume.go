@@ -45,6 +45,7 @@ If it can't reach one of those, it says so, and the token confirms that as well.
 				return err
 			}
 			resumer.Proofs, resumer.Timeout = c.Directory.LatestProofs, f.Timeout
+			c.Timer.Stop() // The resumer limits each of its waits.
 			if *withdraw {
 				starts, err := resumer.Withdraw(c.Ctx)
 				if err != nil {
@@ -56,6 +57,7 @@ If it can't reach one of those, it says so, and the token confirms that as well.
 			if err != nil {
 				return err
 			}
+			c.Timer.Reset(f.Timeout)
 			r.AwaitFill(c.Ctx, resumer.Admin)
 			return errors.Join(f.Print(cmd, resumptionJSON(r), describeResumption(r, call)), resumptionError(cmd, r, call))
 		})
@@ -174,7 +176,8 @@ func unread(r *deploy.Resumption) (problems []string) {
 func describeReach(r *deploy.Resumption) string {
 	reach := r.Reach
 	if reach == nil && len(r.ArchivesUnread) == 0 {
-		return "The cluster names no archive. If it has one, `resume --archive` compares the disks with that too.\n"
+		return "The cluster names no archive. If it has one, `resume --archive` compares the disks with that too.\n" +
+			"UNKNOWN: whether all hosts were put back together. Without an archive or a client's later proof, that looks just like a power cut.\n"
 	} else if reach == nil {
 		return ""
 	}
@@ -198,6 +201,8 @@ func describeEvidence(r *deploy.Resumption) string {
 	}
 	if !r.Recorded {
 		text += "No record of the cluster has been read, so check yourself that no restore has replaced it.\n"
+	} else if r.Compared {
+		text += "The record shows no rollback. It has only what admins have done, and can't tell of any commit.\n"
 	}
 	return text
 }

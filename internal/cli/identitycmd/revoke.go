@@ -88,19 +88,16 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 }
 
 // revoke revokes all the names, and returns those that may be misspelt. Roles has those of the names that need no check, and gets the others.
-func revoke(c *cli.Invocation, names []string, roles map[string]string, namesake bool) (unknown []string, unrecorded error) {
+func revoke(c *cli.Invocation, names []string, roles map[string]string, namesake bool) (unknown []string, _ error) {
 	const atOnce = 10_000
 	done := 0
 	for some := range slices.Chunk(names, atOnce) {
 		c.Timer.Reset(c.Timeout)
 		holders, err := c.Admin().LookUp(c.Ctx, some...)
-		if err == nil {
-			err = c.Admin().RevokeNamesakes(c.Ctx, some...)
+		if err == nil { // The other names must not wait for the record.
+			err = c.UnrecordedAdmin().RevokeNamesakes(c.Ctx, some...)
 		}
-		if errors.Is(err, admin.ErrNotRecorded) { // The other names must not wait for the record.
-			unrecorded = err
-			c.Timer.Reset(c.Timeout)
-		} else if err != nil {
+		if err != nil {
 			return nil, fmt.Errorf("%w (%d of %d are known to be in force)", err, done, len(names))
 		}
 		for _, h := range holders {
@@ -116,7 +113,11 @@ func revoke(c *cli.Invocation, names []string, roles map[string]string, namesake
 			cli.Note(c.Cmd, "of %d: %d revoked", len(names), done)
 		}
 	}
-	return unknown, unrecorded
+	c.Timer.Reset(c.Timeout)
+	if err := c.Admin().Record(c.Ctx); err != nil {
+		return unknown, fmt.Errorf("%w: %w", admin.ErrNotRecorded, err)
+	}
+	return unknown, nil
 }
 
 // admittedBy returns, for each token of the admins among some names, the names that have joined with it and are not revoked.

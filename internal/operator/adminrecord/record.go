@@ -55,6 +55,8 @@ var (
 type Record struct {
 	// AnyCA makes this admin take, and vouch for, entries of a CA other than its own. Only an admin's explicit choice may set it.
 	AnyCA bool
+	// Progress, unless it is nil, is called from any goroutine whenever the place has answered. A record may take any time to read.
+	Progress func()
 
 	store blob.Store
 	// open opens the place to which the record has moved.
@@ -65,7 +67,7 @@ type Record struct {
 	timeout time.Duration
 }
 
-// Open returns the record in a place. The time-out is for each wait for a bucket. It uses no network and makes nothing.
+// Open returns the record in a place. The time-out is for each wait for that place. It uses no network and makes nothing.
 func Open(where string, admin *pki.Credentials, timeout time.Duration) (*Record, error) {
 	if where == "" {
 		return nil, ErrUnnamed
@@ -84,6 +86,12 @@ func In(open func(where string) (blob.Store, error), where string, admin *pki.Cr
 		return nil, fmt.Errorf("the record at %s %w: %w", where, ErrUnreachable, err)
 	}
 	return &Record{store: store, open: open, admin: admin}, nil
+}
+
+func (r *Record) progress() {
+	if r.Progress != nil {
+		r.Progress()
+	}
 }
 
 // Place is where the record is, after any move that a read has followed.
@@ -117,6 +125,7 @@ func (r *Record) end(ctx context.Context, from *pb.RecordMark) (*pb.RecordMark, 
 		if err != nil {
 			return nil, r.fail(ErrUnreachable, "%v", err)
 		}
+		r.progress()
 		var series uint32
 		var thousands, rest uint64
 		_, _ = fmt.Sscanf(object.Name[len(prefix):], "%d/%d/%d", &series, &thousands, &rest) // Any other file fails the comparison.
@@ -141,6 +150,7 @@ func (r *Record) get(ctx context.Context, series uint32, number uint64) (*Entry,
 	if err != nil {
 		return nil, r.fail(ErrUnreachable, "%v", err)
 	}
+	r.progress()
 	e, err := parseEntry(object, r.admin.CA)
 	if errors.Is(err, errNewerFormat) {
 		return nil, fmt.Errorf("the record at %s: %w", r.Place(), err)
@@ -358,14 +368,23 @@ func (r *Record) put(ctx context.Context, e *pb.RecordEntry) (*Entry, error) {
 	return signed, nil
 }
 
-// storeEntry makes an entry's object durable. It succeeds if that very entry is there already.
-func (r *Record) storeEntry(ctx context.Context, e *Entry) error {
+// create makes an object, within the time-out.
+func (r *Record) create(ctx context.Context, name string, data []byte) error {
 	if r.timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, r.timeout, link.Timeoutf("timed out after %s", r.timeout))
 		defer cancel()
 	}
-	err := blob.Put(ctx, r.store, r.objectName(e.Series, e.Number), e.object)
+	err := blob.Put(ctx, r.store, name, data)
+	if err == nil {
+		r.progress()
+	}
+	return err
+}
+
+// storeEntry makes an entry's object durable. It succeeds if that very entry is there already.
+func (r *Record) storeEntry(ctx context.Context, e *Entry) error {
+	err := r.create(ctx, r.objectName(e.Series, e.Number), e.object)
 	if err == nil {
 		return nil
 	} else if !errors.Is(err, fs.ErrExist) {

@@ -173,6 +173,34 @@ func (s *State) CheckStart(plan *pb.ResumePlan) error {
 	return nil
 }
 
+// CheckReach says what the record knows of the serving cluster and its machines lack, which shows that they have gone back.
+// The machines must have been asked after the record was read. Whatever gets into the record has been anchored before.
+func (s *State) CheckReach(known *pb.ResumePlan_Reach) error {
+	for _, loss := range FindCluster(s.clusters, s.Serving).Losses {
+		if loss.Heir > known.LastHeir {
+			return fmt.Errorf("has the accepted loss that made shard %d, and the disks know nothing of that", loss.Heir)
+		}
+	}
+	for i, encoded := range slices.Backward(s.Log) {
+		number, change := uint64(i+1), new(pb.AccessChange)
+		_ = change.UnmarshalVT(encoded) // Apply has verified it.
+		switch {
+		case number == known.AccessNumber && endOf(s.Log[:number]).ShortHash() != known.AccessHash:
+			return fmt.Errorf("has another change %d of access than the disks have", number)
+		case number > known.AccessNumber && !change.OnlyActs(): // The anchors don't count those.
+			return fmt.Errorf("has change %d of access, from %s, and the disks know only of change %d",
+				number, time.UnixMilli(change.TimeMs).UTC().Format(time.RFC3339), known.AccessNumber)
+		}
+		if number <= known.AccessNumber {
+			break
+		}
+	}
+	if s.MapVersion > known.MapVersion {
+		return fmt.Errorf("has seen version %d of the cluster's map, and the disks know only of version %d", s.MapVersion, known.MapVersion)
+	}
+	return nil
+}
+
 // LivesOf returns the lives that a plan's word is for, by the anchors' names.
 func LivesOf(plan *pb.ResumePlan) map[string]uint64 {
 	lives := map[string]uint64{}

@@ -1,9 +1,12 @@
 package adminrecord
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -38,4 +41,31 @@ func TestOnlyTheLastClaimOfARepeatedRestoreCounts(t *testing.T) {
 	clusters := must.Get(s.Clusters())
 	must.Equal(t, len(clusters), 2)
 	must.Equal(t, FindCluster(clusters, "abcdef").Cuts[0].Index, 1)
+}
+
+func TestMachinesThatLackAnythingOfTheRecordHaveGoneBack(t *testing.T) {
+	log := logOf(nil, "one", "two")
+	act, _ := register.Append(endOf(log), &pb.AccessChange{Acts: []*pb.Act{pb.NewAct("split_shard", 1)}})
+	s := must.Get(Fold([]*Entry{{RecordEntry: &pb.RecordEntry{Number: 1, Origin: pb.RecordEntry_INIT}}}))
+	e := &pb.RecordEntry{MapVersion: 9, Recovery: &pb.Recovery{Loss: &pb.HistoryCut{Heir: 4}}}
+	s.SetLog(e, append(log, act))
+	must.Do(s.Apply(e))
+	for want, change := range map[string]func(*pb.ResumePlan_Reach){
+		"<nil>":              func(*pb.ResumePlan_Reach) {},
+		"made shard 4":       func(r *pb.ResumePlan_Reach) { r.LastHeir = 3 },
+		"has change 2":       func(r *pb.ResumePlan_Reach) { r.AccessNumber, r.AccessHash = 1, endOf(log[:1]).ShortHash() },
+		"another change 2":   func(r *pb.ResumePlan_Reach) { r.AccessHash++ },
+		"has seen version 9": func(r *pb.ResumePlan_Reach) { r.MapVersion = 8 },
+	} {
+		known := &pb.ResumePlan_Reach{MapVersion: 9, AccessNumber: 2, AccessHash: endOf(log).ShortHash(), LastHeir: 4}
+		change(known)
+		if got := fmt.Sprint(s.CheckReach(known)); !strings.Contains(got, want) {
+			t.Errorf("%v gives %s, and should give: %s", known, got, want)
+		}
+	}
+	must.Do(s.CheckReach(&pb.ResumePlan_Reach{MapVersion: 12, AccessNumber: 5, LastHeir: 6}))
+
+	// A restored cluster repeats the versions that followed its source.
+	must.Do(s.Apply(&pb.RecordEntry{Serving: new("abcdef"), Recovery: &pb.Recovery{Restore: new(pb.Recovery_Restore)}}))
+	must.Do(s.CheckReach(&pb.ResumePlan_Reach{MapVersion: 2, AccessNumber: 5}))
 }

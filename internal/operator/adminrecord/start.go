@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
-	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -55,7 +54,7 @@ func Init(ctx context.Context, where string, admin *pki.Credentials, first *pb.C
 // checkWritable makes and deletes an object, so that a step that can't be undone does not rest on a place that takes none.
 func (r *Record) checkWritable(ctx context.Context) error {
 	name := r.admin.CA.FileTag() + "/test-" + rand.Text()
-	if err := blob.Put(ctx, r.store, name, nil); err != nil {
+	if err := r.create(ctx, name, nil); err != nil {
 		return r.fail(ErrUnreachable, "%v", err)
 	}
 	_ = r.store.Delete(ctx, name) // A bucket may well forbid that, and readers pass over the object.
@@ -106,7 +105,7 @@ func (k *Keeper) choose(ctx context.Context, m *pb.ClusterMap, given string) (*R
 	if err != nil {
 		return nil, fmt.Errorf("nothing has changed, since %w. %s", err, HowToName)
 	}
-	r, err := Open(where, k.Admin.Credentials.Current(), k.Timeout)
+	r, err := k.recordAt(where)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +156,7 @@ func (k *Keeper) open(ctx context.Context) (*pb.ClusterMap, *Record, error) {
 	if m.RecordPlace() == "" {
 		return nil, nil, errUnfinished
 	}
-	r, err := For(k.Admin, m, "", k.Timeout)
+	r, err := k.recordOf(m)
 	return m, r, err
 }
 
@@ -205,7 +204,6 @@ func (k *Keeper) moveEntries(ctx context.Context, m *pb.ClusterMap, from, to *Re
 			}
 			return to.storeEntry(copying, e)
 		})
-		k.progress()
 	}
 	if err := cmp.Or(copiers.Wait(), context.Cause(ctx)); err != nil {
 		return fmt.Errorf("the record takes no entry until you run this again: %w", err)
@@ -259,6 +257,7 @@ func (k *Keeper) Restart(ctx context.Context, given string, force bool) (where s
 	}
 	if old != nil {
 		s, failure := old.Read(ctx)
+		k.progress() // The old place may have been silent, here and below.
 		switch {
 		case failure == nil && !force:
 			return "", false, errors.Join(fmt.Errorf("nothing has changed, since %w", ErrIntact), old.checkServing(s.Head, m.RestoreTag()))
@@ -275,6 +274,7 @@ func (k *Keeper) Restart(ctx context.Context, given string, force bool) (where s
 	leads = old != nil && old.Place() == r.Place()
 	if old != nil && !leads { // Earlier backups name the old place.
 		sign, err := old.Begin(ctx, pb.RecordEntry_LOSS, &pb.RecordEntry{MovedTo: r.Place()})
+		k.progress()
 		if err == nil {
 			r.Require(sign.Mark())
 			leads = true

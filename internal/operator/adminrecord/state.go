@@ -28,6 +28,8 @@ type State struct {
 	// Log has the encoded changes of the access log, from its first. That has the revocations, tokens, issuers, root keys,
 	// lists and retirements of CAs, quotas, retentions and machines.
 	Log [][]byte
+	// MapVersion is that of a map which the serving cluster's anchors have had, or 0.
+	MapVersion uint64
 	// Outside has what Log may lack: the changes that a rollback took from it, and enrolments that were in no log.
 	Outside *register.Table
 	// AskedRootKey is one that an admin has set out to put in use since Log's last change of the root key, or empty. It may be in use.
@@ -80,6 +82,9 @@ func (s *State) Add(e *Entry) error {
 func (s *State) Apply(e *pb.RecordEntry) error {
 	if e.Serving != nil {
 		s.Serving = *e.Serving
+	}
+	if e.MapVersion > 0 || e.Recovery.GetRestore() != nil {
+		s.MapVersion = e.MapVersion
 	}
 	if e.Access != nil {
 		if err := s.applyLog(e.AccessChanges, e.Access); err != nil {

@@ -20,16 +20,16 @@ import (
 // Whatever changes access is a change in the cluster's access log. So recording it is copying that log's new changes,
 // whoever made them, and a command that was interrupted is finished by any later one.
 
-// DefaultTimeout is for a caller that has no time-out of its own for a wait for a bucket.
+// DefaultTimeout is for a caller that has no time-out of its own for a wait for the record's place.
 const DefaultTimeout = 30 * time.Second
 
 // Keeper keeps a running cluster and its record in step, for one admin. Any goroutine may use it.
 type Keeper struct {
 	Admin *profile.Profile
 	Pool  *link.Pool
-	// Timeout is for each wait for a bucket.
+	// Timeout is the command's. Each wait for the record's place gets half, so that one which is silent does not end the command.
 	Timeout time.Duration
-	// Progress, unless it is nil, is called after each step of a job that grows with the register.
+	// Progress, unless it is nil, is called from any goroutine after each step of a job that grows with the register or the record.
 	Progress func()
 }
 
@@ -43,6 +43,27 @@ func (k *Keeper) progress() {
 	if k.Progress != nil {
 		k.Progress()
 	}
+}
+
+// recordOf opens the record that a map names.
+func (k *Keeper) recordOf(m *pb.ClusterMap) (*Record, error) {
+	where, err := Named(k.Admin, m)
+	if err != nil {
+		return nil, err
+	}
+	r, err := k.recordAt(where)
+	if err == nil {
+		r.Require(m.RecordMark())
+	}
+	return r, err
+}
+
+func (k *Keeper) recordAt(where string) (*Record, error) {
+	r, err := For(k.Admin, nil, where, k.Timeout/2)
+	if err == nil {
+		r.Progress = k.Progress
+	}
+	return r, err
 }
 
 // Sync returns once the record has every change that the cluster had made when it was called.
@@ -77,7 +98,7 @@ func (k *Keeper) Add(ctx context.Context, e *pb.RecordEntry) error {
 	case m.RecordPlace() == "":
 		return errUnfinished
 	}
-	r, err := For(k.Admin, m, "", k.Timeout)
+	r, err := k.recordOf(m)
 	if err != nil {
 		return err
 	}
@@ -124,7 +145,7 @@ func (k *Keeper) copyLog(ctx context.Context, r *Record, m *pb.ClusterMap, more 
 		}
 		changes, end, err := k.Pool.AccessChanges(ctx, head.Access)
 		if errors.Is(err, link.ErrOtherLog) {
-			err = k.followCluster(ctx, r, head)
+			err = k.followCluster(ctx, r, m, head)
 			if err == nil || errors.Is(err, ErrChanged) {
 				continue
 			}
@@ -142,6 +163,9 @@ func (k *Keeper) copyLog(ctx context.Context, r *Record, m *pb.ClusterMap, more 
 		e, done := new(pb.RecordEntry), end.GetNumber() >= m.Access.GetNumber()
 		if done && more != nil {
 			e = more.CloneVT()
+		}
+		if done { // The node has answered only once its anchors had that map.
+			e.MapVersion = m.Version
 		}
 		e.AccessChanges, e.Access = changes, &pb.AccessState{Number: end.GetNumber(), Hash: end.GetHash()}
 		added, err := r.Claim(ctx, head, e)
@@ -171,7 +195,7 @@ func (k *Keeper) head(ctx context.Context, r *Record, m *pb.ClusterMap) (*Entry,
 
 // followCluster mends a record whose access log is not the start of the cluster's, as after a rollback that an admin has accepted.
 // The cluster gets back the enrolments, revocations and labels that it has lost, and the record then takes the cluster's log.
-func (k *Keeper) followCluster(ctx context.Context, r *Record, head *Entry) error {
+func (k *Keeper) followCluster(ctx context.Context, r *Record, m *pb.ClusterMap, head *Entry) error {
 	s, err := r.Read(ctx)
 	if err != nil || s.Head.Number != head.Number {
 		return err
@@ -180,7 +204,7 @@ func (k *Keeper) followCluster(ctx context.Context, r *Record, head *Entry) erro
 	if err != nil {
 		return err
 	}
-	e := new(pb.RecordEntry)
+	e := &pb.RecordEntry{MapVersion: m.Version}
 	s.SetLog(e, log)
 	_, err = r.Claim(ctx, head, e)
 	return err

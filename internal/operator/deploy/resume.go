@@ -31,7 +31,7 @@ type Resumer struct {
 	Proofs link.Proofs
 	// Record is where the record is, if not where the cluster says. Archive is read beside those that the cluster names. Either may be empty.
 	Record, Archive string
-	// Timeout is the command's, or 0.
+	// Timeout is for each answer of the cluster, and each wait for the record or an archive gets a third of it. It may be 0.
 	Timeout time.Duration
 }
 
@@ -40,6 +40,8 @@ type Resumption struct {
 	*pb.ResumePlan
 	// Recorded says that the record, or the file of release 0.5, knows this cluster, and so would know of a restore.
 	Recorded bool
+	// Compared says that the disks have been compared with that record. A node of release 0.6 does not tell enough for that.
+	Compared bool
 	// Replaced says that one of those, or the anchors, know of a restore that has ended the cluster.
 	Replaced bool
 	// Archives are the places that have been read, and Reach is how far they go. It is nil if there are none.
@@ -85,7 +87,7 @@ func (m Resumer) Resume(ctx context.Context, call *pb.Resume) (*Resumption, erro
 		return nil, err
 	}
 	ask.Confirm = strings.TrimSuffix(strings.TrimSuffix(r.Token, withoutRecord), withoutArchive)
-	if r.ResumePlan, err = askPlan(ctx, pool, ask); err != nil {
+	if r.ResumePlan, err = m.askPlan(ctx, pool, ask); err != nil {
 		return nil, err
 	}
 	if r.Token == ask.Confirm {
@@ -95,7 +97,12 @@ func (m Resumer) Resume(ctx context.Context, call *pb.Resume) (*Resumption, erro
 	return r, nil
 }
 
-func askPlan(ctx context.Context, pool *link.Pool, call *pb.Resume) (*pb.ResumePlan, error) {
+func (m Resumer) askPlan(ctx context.Context, pool *link.Pool, call *pb.Resume) (*pb.ResumePlan, error) {
+	if m.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, m.Timeout, link.Timeoutf("timed out after %s", m.Timeout))
+		defer cancel()
+	}
 	plan, err := pool.Resume(ctx, call)
 	if err == nil && plan == nil {
 		err = transport.ErrProtocol
@@ -110,21 +117,19 @@ func (r *Resumption) waits() bool {
 // survey gathers all the evidence. It leaves the archives' reach in the call.
 func (m Resumer) survey(ctx context.Context, pool *link.Pool, ask *pb.Resume) (r *Resumption, err error) {
 	r = new(Resumption)
-	if r.ResumePlan, err = askPlan(ctx, pool, ask); err != nil {
+	if r.ResumePlan, err = m.askPlan(ctx, pool, ask); err != nil {
 		return nil, err
 	}
-	// A place that does not answer must leave time for the word.
-	brief, cancel := context.WithTimeout(ctx, m.timeout()/3)
-	defer cancel()
 	readers := host.NewGroup(host.Real)
-	readers.Go(func() { m.readRecord(brief, r) })
-	err = m.readArchives(brief, r)
+	readers.Go(func() { m.readRecord(ctx, r) })
+	err = m.readArchives(ctx, r)
 	if readers.Wait(); err != nil {
 		return nil, err
 	}
-	// A start that the record shows as open is ended only by a plan that was made after that reading.
-	if ask.Archive = r.Reach; r.Reach != nil || r.state != nil && len(r.state.OpenStarts) > 0 {
-		if r.ResumePlan, err = askPlan(ctx, pool, ask); err != nil {
+	// Only a plan that was made after the reading can end an open start, or show a rollback, since a part of the cluster may serve.
+	ask.Archive = r.Reach
+	if r.Reach != nil || r.state != nil && (len(r.state.OpenStarts) > 0 || r.behindRecord() != nil) {
+		if r.ResumePlan, err = m.askPlan(ctx, pool, ask); err != nil {
 			return nil, err
 		}
 	}
@@ -146,7 +151,8 @@ func (m Resumer) survey(ctx context.Context, pool *link.Pool, ask *pb.Resume) (r
 	return r, err
 }
 
-func (m Resumer) timeout() time.Duration { return cmp.Or(m.Timeout, adminrecord.DefaultTimeout) }
+// timeout is for each wait for a place. Nothing limits a whole reading, since the record and the archives grow.
+func (m Resumer) timeout() time.Duration { return cmp.Or(m.Timeout, adminrecord.DefaultTimeout) / 3 }
 
 func (m Resumer) readRecord(ctx context.Context, r *Resumption) {
 	var err error
@@ -213,6 +219,7 @@ func (m Resumer) veto(r *Resumption) (veto, failure error) {
 		if errors.Is(veto, adminrecord.ErrReplaced) {
 			return fmt.Errorf("%w, according to the record at %s. It must never serve again", errReplaced, r.record.Place()), nil
 		}
+		r.Compared, veto = r.Known != nil, cmp.Or(veto, r.behindRecord())
 	case errors.Is(r.RecordUnread, adminrecord.ErrRevoked), r.RecordUnread != nil && r.FirstStart:
 		veto = r.RecordUnread
 	case !r.namesRecord() && m.Admin.Credentials.CA.Rehearsal() == "":
@@ -226,6 +233,17 @@ func (m Resumer) veto(r *Resumption) (veto, failure error) {
 		veto = errors.New("these machines hold no history, and a cluster's first start takes " + profile.AdminFile)
 	}
 	return veto, nil
+}
+
+// behindRecord says what the record, which has been read, has and the waiting machines lack.
+func (r *Resumption) behindRecord() error {
+	if r.Known == nil || !r.waits() || r.state.Serving != r.Restore {
+		return nil
+	}
+	if lack := r.state.CheckReach(r.Known); lack != nil {
+		return fmt.Errorf("the cluster has gone back: the record at %s %w", r.record.Place(), lack)
+	}
+	return nil
 }
 
 func lineageOf(admin *profile.Profile) lineage.File {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -25,6 +26,7 @@ func eachStore(t *testing.T, test func(*testing.T, blob.Store)) {
 	t.Parallel()
 	t.Run("memory", func(t *testing.T) { test(t, memstore.New()) })
 	t.Run("directory", func(t *testing.T) { test(t, must.Get(place.Open(t.TempDir()+"/new"))) })
+	t.Run("timed directory", func(t *testing.T) { test(t, must.Get(place.OpenShared(t.TempDir()+"/new", time.Minute))) })
 	t.Run("bucket", func(t *testing.T) { test(t, must.Get(objects.S3For(t).Open("some/prefix/"))) })
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 )
 
-// OpenWithTimeout is Open for a command that gives up on a read or a list once a bucket has left it waiting for so long.
+// OpenWithTimeout is Open for a command that gives up on a read or a list once the place has left it waiting for so long.
 // A connection that is silent for half of that is replaced, so that one alone fails nothing.
 func OpenWithTimeout(where string, timeout time.Duration) (blob.Store, error) {
 	return openTimed(where, timeout, min(timeout/2, maxSilence))
@@ -25,14 +25,14 @@ func OpenForUploads(where string, timeout time.Duration) (blob.Store, error) {
 // OpenShared is OpenForUploads for a place that several users write. In a directory, each object gets that directory's permissions.
 func OpenShared(where string, timeout time.Duration) (blob.Store, error) {
 	if !IsBucket(where) {
-		return sharedTree{tree(where)}, nil
+		return timedStore{detach(sharedTree{tree(where)}), timeout}, nil
 	}
 	return OpenForUploads(where, timeout)
 }
 
 func openTimed(where string, timeout, silenceLimit time.Duration) (blob.Store, error) {
 	if !IsBucket(where) {
-		return Open(where)
+		return timedStore{detach(tree(where)), timeout}, nil
 	}
 	service, err := configuredService()
 	if err != nil {

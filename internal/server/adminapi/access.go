@@ -29,6 +29,9 @@ func (a *API) serveAccess(c *call.Call, call *pb.AccessCall) {
 			})
 			return
 		}
+	case *pb.AccessCall_Changes_:
+		a.changeAccess(c, change, func() { a.answerAnchored(c) })
+		return
 	case *pb.AccessCall_Relabel:
 		a.changeAccess(c, change, func() { a.relabel(c, call.Relabel) })
 		return
@@ -64,6 +67,28 @@ func (a *API) changeAccess(c *call.Call, change *pb.ControlCall, then func()) {
 			})
 		}
 	})
+}
+
+// answerAnchored answers with changes only once the anchors know of them, and of the node's map. The admins' record gets those,
+// so a record that is ahead of the anchors proves a rollback.
+func (a *API) answerAnchored(c *call.Call) {
+	reply := a.read(c.Request.GetAccess())
+	last := reply.State.GetNumber()
+	if len(reply.Changes) > 0 {
+		last = c.Request.GetAccess().GetChanges().GetAfter() + uint64(len(reply.Changes))
+	}
+	var m *pb.ClusterMap // This is the first map that is seen to have the last change. Gossip may bring a change before its map.
+	anchored := func() bool {
+		if m == nil || m.Access.GetNumber() < last {
+			m = a.Map()
+		}
+		return m.Access.GetNumber() >= last && a.anchored.MapVersion() >= m.Version
+	}
+	if a.Await(anchored) {
+		c.Answer(&pb.Reply{Access: reply})
+	} else {
+		c.Fail(pb.Reply_UNAVAILABLE, "this node's anchors do not store the last changes of the access log")
+	}
 }
 
 // read answers a call from what this node has.

@@ -23,19 +23,24 @@ type Cluster interface {
 	StatusOf(node uint32, timeout time.Duration) *pb.NodeStatus
 }
 
+// Anchored tells what the node's anchors know of. It is an *anchoredlog.Log, which describes the methods.
+type Anchored interface {
+	MapVersion() uint64
+	AccessNumber() uint64
+}
+
 // API answers the calls.
 type API struct {
 	*nodeenv.Env
-	cluster Cluster
-	own     *pki.Credentials
-	roots   seal.Roots
-	// anchoredAccess returns the number of the last change of the access log that the node's anchors know of.
-	anchoredAccess func() uint64
+	cluster  Cluster
+	own      *pki.Credentials
+	roots    seal.Roots
+	anchored Anchored
 }
 
 // New returns the API of a node with these credentials and root keys.
-func New(env *nodeenv.Env, cluster Cluster, own *pki.Credentials, roots seal.Roots, anchoredAccess func() uint64) *API {
-	return &API{Env: env, cluster: cluster, own: own, roots: roots, anchoredAccess: anchoredAccess}
+func New(env *nodeenv.Env, cluster Cluster, own *pki.Credentials, roots seal.Roots, anchored Anchored) *API {
+	return &API{Env: env, cluster: cluster, own: own, roots: roots, anchored: anchored}
 }
 
 // ClusterStatus takes over such a call, which has been admitted. Like the methods below, it never waits.

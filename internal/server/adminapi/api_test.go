@@ -24,7 +24,12 @@ type fakeCluster struct {
 	asked   uint64
 	current *pb.ClusterMap
 	status  *pb.NodeStatus
+	// anchoredMap is the version of the last map that the node has anchored.
+	anchoredMap uint64
 }
+
+func (f *fakeCluster) MapVersion() uint64   { return f.anchoredMap }
+func (f *fakeCluster) AccessNumber() uint64 { return 0 }
 
 func (f *fakeCluster) AskControl(call *pb.ControlCall, done func(*pb.Reply)) {
 	if control.Changes(call) {
@@ -42,7 +47,7 @@ func (f *fakeCluster) StatusOf(uint32, time.Duration) *pb.NodeStatus { return f.
 
 func serve(r *envtest.Rig, f *fakeCluster, request *pb.Request) *pb.Reply {
 	var replies envtest.Replies
-	api := New(r.Env, f, nil, seal.RootKeys{{1}}, func() uint64 { return 0 })
+	api := New(r.Env, f, nil, seal.RootKeys{{1}}, f)
 	admin := access.New(r.Env).NewSender(pki.Identity{Role: pki.Admin}, nil)
 	c := r.Loops.NewCall(request, replies.Add)
 	c.Caller, _ = admin.Admit(request, 0, access.Rule{Right: access.Anyone})
@@ -91,5 +96,22 @@ func TestASplitIsRefusedOnlyIfANodeIsKnownToLackRoom(t *testing.T) {
 		must.Equal(t, split(withFree(5)), "INVALID 0")
 		must.Equal(t, split(withFree(50)), "OK 1")
 		must.Equal(t, split(nil), "OK 1")
+	})
+}
+
+func TestChangesForTheRecordAreSentOnlyOnceTheirMapIsAnchored(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		r.Env.Map = func() *pb.ClusterMap { return &pb.ClusterMap{Version: 7} }
+		issuer := must.Get(pki.NewIssuer(time.Now()))
+		own := must.Get(issuer.Issue(pki.Identity{Role: pki.Node, Name: "node"}, time.Now()))
+		f := &fakeCluster{anchoredMap: 6}
+		var replies envtest.Replies
+		c := r.Loops.NewCall(&pb.Request{Call: &pb.Request_Access{Access: &pb.AccessCall{Call: new(pb.AccessCall_Changes_)}}}, replies.Add)
+		r.Runtime.Go(func() { New(r.Env, f, own, nil, f).answerAnchored(c) })
+		r.Sleep(10 * time.Millisecond)
+		must.Equal(t, len(replies), 0)
+		f.anchoredMap = 7
+		r.Sleep(100 * time.Millisecond)
+		must.Equal(t, replies[0].Status, pb.Reply_OK)
 	})
 }

@@ -14,7 +14,9 @@ import (
 func (a *API) change(c *call.Call, call *pb.ControlCall, done func(*pb.Reply)) {
 	call.Author = c.Caller.Name()
 	a.cluster.Change(call, func(reply *pb.Reply) {
-		anchored := func() bool { return a.anchoredAccess() >= reply.Control.GetMap().GetAccess().Anchored().GetNumber() }
+		anchored := func() bool {
+			return a.anchored.AccessNumber() >= reply.Control.GetMap().GetAccess().Anchored().GetNumber()
+		}
 		if !control.Changes(call) || anchored() {
 			done(reply)
 			return

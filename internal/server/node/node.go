@@ -253,7 +253,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.agents, n.contacts = contact.NewBook(env, n.clients.Named), contact.NewService(env, n.cluster.SightingsAt)
 	n.redactor = redact.New(env, n.router.Ask)
 	n.clients.TellNode = func(node uint32, call *pb.SightingsCall) { n.cluster.SightingsAt(node, call) }
-	n.admin = adminapi.New(env, n.cluster, c.Credentials, c.RootKeys, n.log.AccessNumber)
+	n.admin = adminapi.New(env, n.cluster, c.Credentials, c.RootKeys, n.log)
 	n.issuer = issuer.New(issuer.Config{
 		Env: env, Credentials: c.Credentials, RootKeys: c.RootKeys,
 		AskControl: n.cluster.AskControl, Learn: n.router.Learn, Anchored: n.log.AccessNumber, KnowsTime: n.time.KnowsTime,

@@ -38,6 +38,7 @@ func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
 	p.SilentNodes = append(p.SilentNodes, v.strangers()...)
 	anchored := v.anchored()
 	p.Shards, p.RestoredNodes = v.describeShards(anchored), v.restoredNodes(anchored)
+	p.Known = v.reach(anchored)
 	if !slices.ContainsFunc(p.Anchors, (*pb.ResumePlan_Anchor).GetNeedsWord) {
 		p.FirstStart = false
 		return p, nil

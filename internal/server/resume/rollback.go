@@ -52,6 +52,17 @@ func (v *survey) anchored() anchored {
 	return all
 }
 
+// reach describes the latest map that this node or any anchor knows of.
+func (v *survey) reach(all anchored) *pb.ResumePlan_Reach {
+	latest := v.Roster(0)
+	for _, name := range slices.Sorted(maps.Keys(all.nodes)) {
+		if record := all.nodes[name].Record; record.GetMapVersion() > latest.MapVersion {
+			latest = record
+		}
+	}
+	return &pb.ResumePlan_Reach{MapVersion: latest.MapVersion, AccessNumber: latest.AccessNumber, AccessHash: latest.AccessHash, LastHeir: latest.LastHeir}
+}
+
 // neverServed reports whether nothing shows that any node has joined its anchors.
 func (v *survey) neverServed() bool {
 	isFirstMap := v.Version == 0 || v.Settings.Provisional

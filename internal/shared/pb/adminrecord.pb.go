@@ -153,6 +153,7 @@ type RecordEntry struct {
 	MovedTo         string         `protobuf:"bytes,16,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"` // The record goes on in this place, with the next number.
 	OldFiles        *OldAdminFiles `protobuf:"bytes,17,opt,name=old_files,json=oldFiles,proto3" json:"old_files,omitempty"`
 	Recovery        *Recovery      `protobuf:"bytes,1060,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	MapVersion      uint64         `protobuf:"varint,18,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // of a map that some node of the serving cluster has anchored, or 0
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -313,6 +314,13 @@ func (x *RecordEntry) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *RecordEntry) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 // OldAdminFiles is what releases up to 0.5 kept beside one admin's profile, as far as the entry's other fields don't have it.
 type OldAdminFiles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +467,7 @@ const file_adminrecord_proto_rawDesc = "" +
 	"ledgerlock\x1a\rcluster.proto\x1a\x0erecovery.proto\x1a\x0eregister.proto\"G\n" +
 	"\x11SignedRecordEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc0\x05\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe1\x05\n" +
 	"\vRecordEntry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\rR\x06series\x12\x16\n" +
@@ -479,7 +487,9 @@ const file_adminrecord_proto_rawDesc = "" +
 	"\x10anchor_addresses\x18\x0f \x03(\tR\x0fanchorAddresses\x12\x19\n" +
 	"\bmoved_to\x18\x10 \x01(\tR\amovedTo\x126\n" +
 	"\told_files\x18\x11 \x01(\v2\x19.ledgerlock.OldAdminFilesR\boldFiles\x121\n" +
-	"\brecovery\x18\xa4\b \x01(\v2\x14.ledgerlock.RecoveryR\brecovery\"3\n" +
+	"\brecovery\x18\xa4\b \x01(\v2\x14.ledgerlock.RecoveryR\brecovery\x12\x1f\n" +
+	"\vmap_version\x18\x12 \x01(\x04R\n" +
+	"mapVersion\"3\n" +
 	"\x06Origin\x12\b\n" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04INIT\x10\x01\x12\v\n" +

@@ -62,6 +62,7 @@ func (m *RecordEntry) CloneVT() *RecordEntry {
 	r.MovedTo = m.MovedTo
 	r.OldFiles = m.OldFiles.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
+	r.MapVersion = m.MapVersion
 	if rhs := m.Previous; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -273,6 +274,9 @@ func (this *RecordEntry) EqualVT(that *RecordEntry) bool {
 	if !this.OldFiles.EqualVT(that.OldFiles) {
 		return false
 	}
+	if this.MapVersion != that.MapVersion {
+		return false
+	}
 	if !this.Recovery.EqualVT(that.Recovery) {
 		return false
 	}
@@ -436,6 +440,13 @@ func (m *RecordEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x42
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.OldFiles != nil {
 		size, err := m.OldFiles.MarshalToSizedBufferVT(dAtA[:i])
@@ -779,6 +790,9 @@ func (m *RecordEntry) SizeVT() (n int) {
 	if m.OldFiles != nil {
 		l = m.OldFiles.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MapVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
@@ -1484,6 +1498,25 @@ func (m *RecordEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1060:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)

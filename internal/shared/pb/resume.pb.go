@@ -177,6 +177,7 @@ type ResumePlan struct {
 	IdCeilingMs    int64                  `protobuf:"varint,1060,opt,name=id_ceiling_ms,json=idCeilingMs,proto3" json:"id_ceiling_ms,omitempty"`       // the highest in any node's record, on any anchor that answers
 	UnvouchedNodes []string               `protobuf:"bytes,1061,rep,name=unvouched_nodes,json=unvouchedNodes,proto3" json:"unvouched_nodes,omitempty"` // too few of their anchors are warm, so they may have had a higher ceiling
 	Map            *ClusterMap            `protobuf:"bytes,1062,opt,name=map,proto3" json:"map,omitempty"`                                             // only its settings, and the values that say where the record and the archives are
+	Known          *ResumePlan_Reach      `protobuf:"bytes,12,opt,name=known,proto3" json:"known,omitempty"`                                           // Release 0.6 leaves it out.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -305,6 +306,13 @@ func (x *ResumePlan) GetUnvouchedNodes() []string {
 func (x *ResumePlan) GetMap() *ClusterMap {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *ResumePlan) GetKnown() *ResumePlan_Reach {
+	if x != nil {
+		return x.Known
 	}
 	return nil
 }
@@ -658,6 +666,75 @@ func (x *ResumePlan_Shard) GetTimeMs() int64 {
 	return 0
 }
 
+// Reach is the most that any anchor or the node's map knows, as in a Record. The admin compares it with the admins' record.
+type ResumePlan_Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	AccessNumber  uint64                 `protobuf:"varint,2,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`
+	AccessHash    uint64                 `protobuf:"fixed64,3,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
+	LastHeir      uint32                 `protobuf:"varint,4,opt,name=last_heir,json=lastHeir,proto3" json:"last_heir,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumePlan_Reach) Reset() {
+	*x = ResumePlan_Reach{}
+	mi := &file_resume_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumePlan_Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumePlan_Reach) ProtoMessage() {}
+
+func (x *ResumePlan_Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_resume_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumePlan_Reach.ProtoReflect.Descriptor instead.
+func (*ResumePlan_Reach) Descriptor() ([]byte, []int) {
+	return file_resume_proto_rawDescGZIP(), []int{2, 2}
+}
+
+func (x *ResumePlan_Reach) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *ResumePlan_Reach) GetAccessNumber() uint64 {
+	if x != nil {
+		return x.AccessNumber
+	}
+	return 0
+}
+
+func (x *ResumePlan_Reach) GetAccessHash() uint64 {
+	if x != nil {
+		return x.AccessHash
+	}
+	return 0
+}
+
+func (x *ResumePlan_Reach) GetLastHeir() uint32 {
+	if x != nil {
+		return x.LastHeir
+	}
+	return 0
+}
+
 type NodeEvidence_Log struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -670,7 +747,7 @@ type NodeEvidence_Log struct {
 
 func (x *NodeEvidence_Log) Reset() {
 	*x = NodeEvidence_Log{}
-	mi := &file_resume_proto_msgTypes[8]
+	mi := &file_resume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +759,7 @@ func (x *NodeEvidence_Log) String() string {
 func (*NodeEvidence_Log) ProtoMessage() {}
 
 func (x *NodeEvidence_Log) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[8]
+	mi := &file_resume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +818,7 @@ type NodeEvidence_Position struct {
 
 func (x *NodeEvidence_Position) Reset() {
 	*x = NodeEvidence_Position{}
-	mi := &file_resume_proto_msgTypes[9]
+	mi := &file_resume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +830,7 @@ func (x *NodeEvidence_Position) String() string {
 func (*NodeEvidence_Position) ProtoMessage() {}
 
 func (x *NodeEvidence_Position) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[9]
+	mi := &file_resume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +908,7 @@ const file_resume_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xad\x06\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xef\a\n" +
 	"\n" +
 	"ResumePlan\x127\n" +
 	"\aanchors\x18\x01 \x03(\v2\x1d.ledgerlock.ResumePlan.AnchorR\aanchors\x124\n" +
@@ -849,7 +926,8 @@ const file_resume_proto_rawDesc = "" +
 	"\x05given\x18\v \x01(\bR\x05given\x12#\n" +
 	"\rid_ceiling_ms\x18\xa4\b \x01(\x03R\vidCeilingMs\x12(\n" +
 	"\x0funvouched_nodes\x18\xa5\b \x03(\tR\x0eunvouchedNodes\x12)\n" +
-	"\x03map\x18\xa6\b \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x1a\xcd\x01\n" +
+	"\x03map\x18\xa6\b \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x122\n" +
+	"\x05known\x18\f \x01(\v2\x1c.ledgerlock.ResumePlan.ReachR\x05known\x1a\xcd\x01\n" +
 	"\x06Anchor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -865,7 +943,14 @@ const file_resume_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\banchored\x18\x02 \x01(\x04R\banchored\x12\x17\n" +
 	"\aon_disk\x18\x03 \x01(\x04R\x06onDisk\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\x0e\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x1a\x8b\x01\n" +
+	"\x05Reach\x12\x1f\n" +
+	"\vmap_version\x18\x01 \x01(\x04R\n" +
+	"mapVersion\x12#\n" +
+	"\raccess_number\x18\x02 \x01(\x04R\faccessNumber\x12\x1f\n" +
+	"\vaccess_hash\x18\x03 \x01(\x06R\n" +
+	"accessHash\x12\x1b\n" +
+	"\tlast_heir\x18\x04 \x01(\rR\blastHeir\"\x0e\n" +
 	"\fEvidenceCall\"\xd8\x03\n" +
 	"\fNodeEvidence\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
@@ -899,7 +984,7 @@ func file_resume_proto_rawDescGZIP() []byte {
 	return file_resume_proto_rawDescData
 }
 
-var file_resume_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_resume_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_resume_proto_goTypes = []any{
 	(*Resume)(nil),                // 0: ledgerlock.Resume
 	(*ArchiveReach)(nil),          // 1: ledgerlock.ArchiveReach
@@ -909,23 +994,25 @@ var file_resume_proto_goTypes = []any{
 	(*ArchiveReach_Log)(nil),      // 5: ledgerlock.ArchiveReach.Log
 	(*ResumePlan_Anchor)(nil),     // 6: ledgerlock.ResumePlan.Anchor
 	(*ResumePlan_Shard)(nil),      // 7: ledgerlock.ResumePlan.Shard
-	(*NodeEvidence_Log)(nil),      // 8: ledgerlock.NodeEvidence.Log
-	(*NodeEvidence_Position)(nil), // 9: ledgerlock.NodeEvidence.Position
-	(*ClusterMap)(nil),            // 10: ledgerlock.ClusterMap
+	(*ResumePlan_Reach)(nil),      // 8: ledgerlock.ResumePlan.Reach
+	(*NodeEvidence_Log)(nil),      // 9: ledgerlock.NodeEvidence.Log
+	(*NodeEvidence_Position)(nil), // 10: ledgerlock.NodeEvidence.Position
+	(*ClusterMap)(nil),            // 11: ledgerlock.ClusterMap
 }
 var file_resume_proto_depIdxs = []int32{
 	1,  // 0: ledgerlock.Resume.archive:type_name -> ledgerlock.ArchiveReach
 	5,  // 1: ledgerlock.ArchiveReach.logs:type_name -> ledgerlock.ArchiveReach.Log
 	6,  // 2: ledgerlock.ResumePlan.anchors:type_name -> ledgerlock.ResumePlan.Anchor
 	7,  // 3: ledgerlock.ResumePlan.shards:type_name -> ledgerlock.ResumePlan.Shard
-	10, // 4: ledgerlock.ResumePlan.map:type_name -> ledgerlock.ClusterMap
-	8,  // 5: ledgerlock.NodeEvidence.logs:type_name -> ledgerlock.NodeEvidence.Log
-	9,  // 6: ledgerlock.NodeEvidence.proofs:type_name -> ledgerlock.NodeEvidence.Position
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 4: ledgerlock.ResumePlan.map:type_name -> ledgerlock.ClusterMap
+	8,  // 5: ledgerlock.ResumePlan.known:type_name -> ledgerlock.ResumePlan.Reach
+	9,  // 6: ledgerlock.NodeEvidence.logs:type_name -> ledgerlock.NodeEvidence.Log
+	10, // 7: ledgerlock.NodeEvidence.proofs:type_name -> ledgerlock.NodeEvidence.Position
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_resume_proto_init() }
@@ -940,7 +1027,7 @@ func file_resume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_resume_proto_rawDesc), len(file_resume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,6 +135,26 @@ func (m *ResumePlan_Shard) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ResumePlan_Reach) CloneVT() *ResumePlan_Reach {
+	if m == nil {
+		return (*ResumePlan_Reach)(nil)
+	}
+	r := new(ResumePlan_Reach)
+	r.MapVersion = m.MapVersion
+	r.AccessNumber = m.AccessNumber
+	r.AccessHash = m.AccessHash
+	r.LastHeir = m.LastHeir
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ResumePlan_Reach) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *ResumePlan) CloneVT() *ResumePlan {
 	if m == nil {
 		return (*ResumePlan)(nil)
@@ -147,6 +167,7 @@ func (m *ResumePlan) CloneVT() *ResumePlan {
 	r.Given = m.Given
 	r.IdCeilingMs = m.IdCeilingMs
 	r.Map = m.Map.CloneVT()
+	r.Known = m.Known.CloneVT()
 	if rhs := m.Anchors; rhs != nil {
 		tmpContainer := make([]*ResumePlan_Anchor, len(rhs))
 		for k, v := range rhs {
@@ -460,6 +481,34 @@ func (this *ResumePlan_Shard) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *ResumePlan_Reach) EqualVT(that *ResumePlan_Reach) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.AccessNumber != that.AccessNumber {
+		return false
+	}
+	if this.AccessHash != that.AccessHash {
+		return false
+	}
+	if this.LastHeir != that.LastHeir {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ResumePlan_Reach) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ResumePlan_Reach)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *ResumePlan) EqualVT(that *ResumePlan) bool {
 	if this == that {
 		return true
@@ -549,6 +598,9 @@ func (this *ResumePlan) EqualVT(that *ResumePlan) bool {
 		return false
 	}
 	if this.Given != that.Given {
+		return false
+	}
+	if !this.Known.EqualVT(that.Known) {
 		return false
 	}
 	if this.IdCeilingMs != that.IdCeilingMs {
@@ -1046,6 +1098,60 @@ func (m *ResumePlan_Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ResumePlan_Reach) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ResumePlan_Reach) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ResumePlan_Reach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastHeir != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHeir))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.AccessHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AccessHash))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.AccessNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessNumber))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ResumePlan) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1105,6 +1211,16 @@ func (m *ResumePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x42
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Known != nil {
+		size, err := m.Known.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.Given {
 		i--
@@ -1566,6 +1682,28 @@ func (m *ResumePlan_Shard) SizeVT() (n int) {
 	return n
 }
 
+func (m *ResumePlan_Reach) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
+	if m.AccessNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AccessNumber))
+	}
+	if m.AccessHash != 0 {
+		n += 9
+	}
+	if m.LastHeir != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHeir))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ResumePlan) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1624,6 +1762,10 @@ func (m *ResumePlan) SizeVT() (n int) {
 	}
 	if m.Given {
 		n += 2
+	}
+	if m.Known != nil {
+		l = m.Known.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IdCeilingMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IdCeilingMs))
@@ -2557,6 +2699,124 @@ func (m *ResumePlan_Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *ResumePlan_Reach) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ResumePlan_Reach: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ResumePlan_Reach: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
+			}
+			m.AccessNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessHash", wireType)
+			}
+			m.AccessHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHeir", wireType)
+			}
+			m.LastHeir = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHeir |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *ResumePlan) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -2929,6 +3189,42 @@ func (m *ResumePlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Given = bool(v != 0)
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Known", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Known == nil {
+				m.Known = &ResumePlan_Reach{}
+			}
+			if err := m.Known.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 1060:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdCeilingMs", wireType)
