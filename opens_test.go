@@ -199,7 +199,7 @@ func TestAnOpenStopsAWriteThatBeganWhileItsFenceWasOnItsWay(t *testing.T) {
 	playAt(t, pb.PreviousLevel, func(s *stage) {
 		disk, held := s.NewDisk("state"), map[string]bool{"node-1": true, "node-2": true}
 		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
-			for held[node] && request.GetPing() == nil {
+			for held[node] && request.GetPing() == nil && (node == "node-1" || request.GetOpen() != nil) {
 				s.nodes[node].NewSignal().Wait(s.ctx, 10*time.Millisecond)
 			}
 			return decide()
@@ -254,7 +254,7 @@ func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 			for request.GetOpen() != nil && held {
 				s.nodes[node].NewSignal().Wait(s.ctx, 10*time.Millisecond)
 			}
-			if isCommit(request) && reply.LastOpen == nil { // The write passes that Open, which had begun before it.
+			if isCommit(request) {
 				return nil
 			}
 			return reply
@@ -264,7 +264,9 @@ func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 			session, err = s.clientOn(disk, "node-2").Open(s.ctx, object)
 			return Verdict{}, err
 		})
-		s.expect(Unknown)(s.clientOn(disk, "node-1").Put(s.within(time.Second), object, nil))
+		writer := s.clientOn(disk, "node-1")
+		must.Get(writer.Head(s.ctx, object)) // So the write knows the Open's fence when it begins.
+		s.expect(Unknown)(writer.Put(s.within(time.Second), object, nil))
 		held = false
 		must.Get(open())
 		s.equal("the settled write", session.Settled()[0].Outcome, Committed)

@@ -37,17 +37,34 @@ type Session struct {
 // After an error the fence may have moved all the same, and opening again is safe.
 func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	k, err := c.beginWrite(ctx, object)
+	if err == nil && (k.view.keys.Active == 0 || k.hasDisplaced()) {
+		err = k.prepare(ctx) // An Open that fails here leaves no record.
+	}
 	if err != nil {
 		return nil, err
 	}
-	state, recorded, err := k.markAndTakeFence(ctx)
+	opening, err := k.known.heads.BeginOpen(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer opening.End()
+	var state *fact
+	var recorded bool
+	take := func(token uint64) (_ proof.Writer, err error) {
+		state, recorded, err = k.takeFence(ctx, token)
+		if err != nil {
+			return proof.Writer{}, err
+		}
+		return state.Fence, nil
+	}
 	var settled []Verdict
+	err = opening.TakeFence(ctx, take)
 	if err == nil {
 		settled, err = k.settleAll(ctx)
 	}
 	// One of those may even have passed the fence before it was stopped.
 	if err == nil && slices.ContainsFunc(settled, func(v Verdict) bool { return v.Receipt.Head().Version > state.Head.Version }) {
-		state, recorded, err = k.markAndTakeFence(ctx)
+		err = opening.TakeFence(ctx, take)
 	}
 	if err != nil {
 		return nil, err
@@ -58,26 +75,8 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	return &Session{client: c, object: object, known: k.known, writer: state.Fence, head: state.Head, settled: settled, recorded: recorded}, nil
 }
 
-// markAndTakeFence is takeFence between the two marks that stop this state directory's writes.
-func (k *call) markAndTakeFence(ctx context.Context) (state *fact, recorded bool, _ error) {
-	token, err := k.known.heads.MarkOpening(ctx)
-	if err != nil {
-		return nil, false, err
-	}
-	state, recorded, err = k.takeFence(ctx, token)
-	if err == nil { // More writes may have begun while the fence was on its way.
-		err = k.known.heads.MarkOpened(ctx, state.Fence)
-	}
-	return state, recorded, err
-}
-
 // takeFence returns the state that names a new writer generation as the fence, and whether the shard has recorded that as this name's Open.
 func (k *call) takeFence(ctx context.Context, token uint64) (_ *fact, recorded bool, _ error) {
-	if k.view.keys.Active == 0 || k.hasDisplaced() {
-		if err := k.prepare(ctx); err != nil {
-			return nil, false, err
-		}
-	}
 	for try := 0; ; try++ {
 		if k.turn.Ask(k.pool, 0, try, 0); try == 0 {
 			k.turn.AskForOpen(k.rt, k.pool, k.known.getRace())

@@ -25,10 +25,10 @@ What remains is a choice, since two histories look alike to everyone. In one, a 
 
 | Writer | What it does about an `Open` that it did not know of |
 |---|---|
-| The library, if the `Open` is its own directory's | It closes the ID, and stores that `Open`, so this happens once. An `Open` has a token, which names its directory and its mark, so a write also knows the `Open`s that failed before it began. |
+| The library, if the `Open` is its own directory's | It closes the ID, and stores that `Open`, so this happens once. It passes one that [had provably ended](proof-that-an-open-has-ended.md) before it began. |
 | The library, if it is another directory's | It closes the ID only if the shard had answered the write before that `Open`, or if the write's own directory has been replaced meanwhile. A hint may be behind, so it counts only if the same leader then answers from the log. Otherwise it sends the request again, past that `Open`. |
 | A rollout | It passes every other directory's, since it commits only on its planned head. At first it did as the library does, and a session that opened meanwhile closed its ID for good. |
-| `commit` and `delete` | They ask for the fence before they read their input, in the round trip that fetches the keys. Without an answer in a second, they go by the directory. |
+| `commit` and `delete` | They ask for the fence before they read their input, in the round trip that fetches the keys. The answer counts only against other directories' `Open`s. |
 | The gateway | It answers 503, and the caller's retry on a new connection shows that the write is still wanted. |
 | The TypeScript client | It has no `Open`, and counts from its first refusal. |
 

@@ -10,7 +10,6 @@ Independent use of 0.6 showed these. None lost a commit or gave a wrong verdict.
 | An overload takes a fifth to a half of the useful work | Offer 120,000/s to four cores, with `--patience 1s --objects-each 5`. [It showed in every run.](figures-of-0.6.md#storms-cold-commits-and-overloads) | 0.5 loses up to a third. Datagrams commit more than TLS, but leave more calls in doubt. The cause is not traced. |
 | A few callers in doubt wait 8 to 12 s after a heal | Run `partition-storm` at full size on a starved host. [It showed in two runs of three.](figures-of-0.6.md#storms-cold-commits-and-overloads) | 0.5's slowest took 4.1 s. We suspect the longer waits behind a deep queue. |
 | A commit reaches 60,000 watchers later than in 0.5 | [Run `benchmarks/watchers`.](figures-of-0.6.md#before-the-final-code) | A delivery takes 17% more of the nodes' CPU. The cause is not traced. |
-| A write is closed as `resolved`, though its caller began it after all of its `Open`s | `go test ./internal/testing/sim -run LossOfASiteAtEach/site-1_after_2 -seed 7310009`, at `f1adf2d8` | The shard named an earlier `Open` of that name, and the client closed its write for it. Four `Open`s had just been sent, so we suspect one whose reply it never took. The closure is true, and a new ID would be safe. |
 
 ## Why a run of CI failed
 

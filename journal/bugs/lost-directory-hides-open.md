@@ -23,7 +23,7 @@ The shard kept only a name's last `Open`, and a write passes one of another dire
 The shard also keeps each directory's last `Open`, whatever its name. The identity is in the lock file, and is there before a write begins.
 A write holds a lock on that file, which no copy has. If the path no longer shows that lock and that identity, any unknown `Open` of the write's name stops it.
 
-[The manual](../../docs/internals/client.md#opens) has what is left: a stand-in directory that leaves no trace, which nothing tells from another directory.
+That left [a stand-in directory that leaves no trace](write-passes-stand-ins-open.md).
 
 ## Test
 
@@ -36,4 +36,4 @@ An `Open` takes a third record, and each directory that has opened an object a r
 ## A case that the fix missed
 
 A second reading found that a copy of a directory repeats the token of an `Open` that has failed in the original. A write there took the copy's `Open` for that one, and passed it even if the shard had answered it before.
-An answer now stops the write whatever the token is (`intent.TestAnOpenAfterAnAnswerStopsAWriteWhateverItsToken`). Without one, the copy is like any other directory.
+Release 0.6 let an answer stop the write whatever the token was, which left [the write that has had none](write-passes-open-with-repeated-token.md).

@@ -19,7 +19,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -123,7 +122,7 @@ func TestAConnectionFollowsAnOpenThoughOthersHaveAlwaysBeenWaiting(t *testing.T)
 	}
 	dial()
 	dial()
-	must.Do(state.Heads("a").MarkOpened(t.Context(), proof.Writer{}))
+	must.Get(state.Heads("a").BeginOpen(t.Context())).End()
 	accept()
 	dial()
 	accept()

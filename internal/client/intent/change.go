@@ -1,10 +1,6 @@
 package intent
 
-import (
-	"encoding/binary"
-
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-)
+import "encoding/binary"
 
 // change is an intent that was saved or, without a request, settled.
 type change struct {
@@ -12,10 +8,9 @@ type change struct {
 	saved
 	// record stands in for both if the change is the acknowledgement of a loss.
 	record []byte
-	// opened, mark and fence stand in for them if it is news of an Open. The mark or the fence may be zero.
+	// opened and news stand in for them if the change is about an object's Opens.
 	opened *Heads
-	mark   uint64
-	fence  proof.Writer
+	news   openNews
 }
 
 // senderSize is that of a sender's field: two bytes that are not read, and the number.
@@ -35,7 +30,7 @@ func (c change) appendTo(b []byte) []byte {
 	case c.record != nil:
 		return append(b, c.record...)
 	case c.opened != nil:
-		return appendOpen(b, c.opened.object, c.mark, c.fence)
+		return c.news.appendTo(b, c.opened.object)
 	case c.request == nil:
 		return appendRecord(b, kindSettled, c.object, c.id[:])
 	case c.sender != 0:
@@ -52,7 +47,7 @@ func (s *state) make(c change) (found bool) {
 	case c.record != nil:
 		return true
 	case c.opened != nil:
-		s.noteOpen(c.opened, c.mark, c.fence)
+		s.noteOpen(c.opened, c.news)
 		return true
 	case c.request == nil:
 		return s.settle(c.key)

@@ -52,6 +52,7 @@ const (
 	kindOpenFence                  // the epoch (4 bytes) and number (8) of the newest fence that an Open is known to have taken
 	_                              // This kind is unused.
 	kindCursor                     // the cursor, losses (4 bytes); it follows the object's heads
+	kindOpenStage                  // an Open's token (8 bytes), the ID of its lock's file (8), its stage (1)
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -2,9 +2,7 @@ package intent
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 
@@ -15,12 +13,16 @@ import (
 
 // A fence stops the requests that were made before it, but a write that is still running can fetch the new fence, and make another.
 // So a write notes the newest fence that was known when it began, and its requests name that. The shard turns them back
-// if their name or directory has opened the object since (ledger/opens.go), and IsStoppedBy judges that Open. That holds whatever becomes of the directory meanwhile.
+// if their name or directory has opened the object since (ledger/opens.go), and IsStoppedBy judges that Open.
+//
+// The rule is that a write passes an Open of its own directory, of a copy or of a stand-in only on proof that the Open had ended
+// before the write began. The proof is a fence that was known then, or a record that says so (opening.go). The write takes both
+// when it begins, so the rule holds whatever becomes of the directory meanwhile. search_test.go checks it.
 //
 // Each Open also leaves a random mark on its object in the log, and a write sends a request only if the mark is still the one that it began with.
-// That stops the writes which the shard can't judge: those of release 0.5, and all below feature level 4.
+// That stops the writes which the shard can't judge, such as those of release 0.5.
 //
-// Neither the marks nor the fences are synced. Losing a fence costs one write its ID.
+// None of this is synced. Losing a fence or a record costs one write its ID.
 
 // ErrOvertaken means that an Open has come since a write began, so its request must not be sent.
 var ErrOvertaken = errors.New("this client has opened the object since the write began")
@@ -31,11 +33,15 @@ var ErrMayPrecedeOpen = errors.New("the request may be older than the object's l
 // A process that has a write under way locks one of these numbers. An Open that can't store its mark waits until none is locked.
 const firstWriting, lastWriting = 1 << 32, 1<<33 - 1
 
+// tagShift turns an identity into a path's tag, which has the same bits of it as a token.
+const tagShift = 40
+
 // writes counts those that this process has under way.
 type writes struct {
 	count int
 	lock  io.Closer
-	place place // The lock was taken here.
+	tag   io.Closer // This shows the place's identity to an Open in any directory that takes over its path.
+	place place     // The lock was taken here.
 }
 
 // place is the directory in which a write began. Once that has been removed, another may be at its path.
@@ -50,6 +56,7 @@ type opens struct {
 	last    proof.Writer // This is the newest fence that an Open is known to have taken.
 	counted OpenCount    // The last change of those two brought the directory's count to this.
 	relayed proof.Writer // A relayed write of this process has taken this fence, so no Open up to it is unknown.
+	records []openRecord // These are oldest first. The slice is replaced and never changed, since writes keep it.
 }
 
 // Write is a write that is under way. The zero Write is one that no Open overtakes.
@@ -59,9 +66,9 @@ type Write struct {
 	err   error // This says why other processes can't see the write. It may then save nothing.
 
 	place   place
-	known   proof.Writer // No Open up to this fence stops the write.
-	asked   bool         // The write has asked for the fence before reading its input, so every later Open stops it.
-	relayed bool         // See Relay.
+	known   proof.Writer  // No Open up to this fence stops the write.
+	asked   *proof.Writer // The shard gave this fence before the write read its input, unless it is nil.
+	relayed bool          // See Relay.
 }
 
 type writeKey struct{}
@@ -83,6 +90,7 @@ func (h *Heads) BeginWrite(ctx context.Context, heard proof.Writer) Write {
 	if d.writes.count++; d.writes.lock == nil {
 		err = d.lockWrites()
 	}
+	h.reviewOpens()
 	w := Write{heads: h, opens: h.opens, known: newer(heard, h.opens.last), place: d.writes.place}
 	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
 		w = outer
@@ -108,24 +116,25 @@ func (h *Heads) provenFence() proof.Writer {
 	return h.statementOf(h.proof).Fence
 }
 
-// Know is for a write that has asked the shard for the fence, and has yet to read its input.
-func (w *Write) Know(fence proof.Writer) { w.known, w.asked = newer(w.known, fence), true }
-
-// An Open's token has the high bits of its directory's identity, and the low bits of its first mark. That mark is one step above the one before.
-// So a write knows the Opens that had begun before it did, though they may have failed without learning their fences.
-const (
-	tokenMarkBits  = ^proof.TokenDirectory
-	markStep       = 2 // This keeps a mark odd, and so not 0.
-	maxFailedOpens = 512
-)
+// Know is for a write that has asked the shard for the fence, and has yet to read its input. Every later Open of its name stops it.
+// The answer proves nothing of an earlier one, which may have been made while the write asked.
+func (w *Write) Know(fence proof.Writer) { w.asked = &fence }
 
 // IsStoppedBy judges an Open for which the shard has turned the write back. Its nonce is its token.
 // Answered reports whether the shard is known to have answered the write before that Open.
 func (w *Write) IsStoppedBy(open proof.Writer, answered bool) bool {
-	forgotten := open.Nonce&proof.TokenDirectory == w.Directory() && (w.opens.mark-open.Nonce)&tokenMarkBits > markStep*maxFailedOpens
-	// Any other Open can't be told from one that came before the write, but by an answer. That goes for a copy of the directory too,
-	// whose tokens repeat the original's. Another directory may also have stood in for the write's own.
-	return forgotten || w.asked || answered || w.heads.directory.hasLeft(w.place)
+	switch directory := open.Nonce & proof.TokenDirectory; {
+	case w.opens.stageOf(open.Nonce&tokenOwn) == openEnded:
+		return false
+	case directory == w.Directory():
+		return true
+	case directory == 0 && w.known != (proof.Writer{}):
+		// An Open of release 0.5 names no directory. Only a new directory passes it, or a job that has one for each run would never commit.
+		return true
+	}
+	// Another directory's Open can't be told from one that came before the write, but by an answer.
+	// Where paths have no tags, a stand-in looks like another directory too.
+	return answered || w.asked != nil && open.Compare(*w.asked) > 0 || w.heads.directory.hasLeft(w.place)
 }
 
 // Directory returns the part of a token that names the write's state directory.
@@ -187,22 +196,32 @@ func (w *Write) Took(fence proof.Writer) {
 
 // lockWrites fails only where an Open could not store its mark either. The save meets any other error.
 func (d *Directory) lockWrites() error {
-	err := d.log.unmade
+	var err error
 	number := firstWriting | host.Random()&lastWriting
-	if d.log.dir != nil {
-		if d.writes.lock, err = d.log.dir.LockNumber(fileName, number); errors.Is(err, fs.ErrNotExist) {
-			d.state.sender.closeLock() // It has gone with the directory, which must be there again before the write begins.
-			_, _ = d.open()
-			d.writes.lock, err = d.log.dir.LockNumber(fileName, number)
-		}
-	}
-	if d.writes.place = (place{identity: d.identity()}); d.writes.lock != nil {
+	d.writes.lock, err = d.lockNumber(number)
+	d.writes.place = place{identity: d.identity()}
+	if d.writes.lock != nil {
 		d.writes.place.lock = number
+		d.writes.tag = d.log.dir.TagPath(uint32(d.writes.place.identity >> tagShift))
 	}
 	if isUnwritable(err) {
 		return d.describe(err)
 	}
 	return nil
+}
+
+// lockNumber first makes a directory again that has been removed. It returns no lock if there is no directory.
+func (d *Directory) lockNumber(number uint64) (io.Closer, error) {
+	if d.log.dir == nil {
+		return nil, d.log.unmade
+	}
+	lock, err := d.log.dir.LockNumber(fileName, number)
+	if errors.Is(err, fs.ErrNotExist) {
+		d.state.sender.closeLock() // It has gone with the directory.
+		_, _ = d.open()
+		return d.log.dir.LockNumber(fileName, number)
+	}
+	return lock, err
 }
 
 func isUnwritable(err error) bool { return host.NoRoom(err) || host.IsReadOnly(err) }
@@ -222,10 +241,12 @@ func (w *Write) End() {
 }
 
 func (w *writes) unlock() {
-	if w.lock != nil {
-		_ = w.lock.Close() // Nothing was written through it.
-		w.lock = nil
+	for _, held := range []io.Closer{w.lock, w.tag} {
+		if held != nil {
+			_ = held.Close() // Nothing was written through it.
+		}
 	}
+	w.lock, w.tag = nil, nil
 }
 
 // OpenCount counts the Opens, of any object, that this process has learned of.
@@ -256,109 +277,16 @@ func (w Write) Check(ctx context.Context) error {
 	return w.overtaken()
 }
 
-// overtaken needs the directory's mutex.
+// overtaken reports an Open that has left a mark since the write began, or that was running then and may have returned.
+// It needs the directory's mutex.
 func (w *Write) overtaken() error {
 	if w.heads != nil && w.heads.opens.mark != w.opens.mark {
 		return ErrOvertaken
 	}
+	for _, r := range w.opens.records {
+		if r.stage == openRunning && w.heads.stageNow(r) != openRunning {
+			return ErrOvertaken
+		}
+	}
 	return nil
-}
-
-// MarkOpening comes before an Open takes the fence, and returns its token. It is otherwise like MarkOpened.
-func (h *Heads) MarkOpening(ctx context.Context) (token uint64, _ error) {
-	d := h.directory
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	mark := h.opens.mark + markStep
-	if h.opens.mark == 0 {
-		mark = host.Random() | 1
-	}
-	err := d.markOpen(ctx, change{opened: h, mark: mark}) // This makes a directory again that has been removed.
-	return d.identity()&proof.TokenDirectory | mark&tokenMarkBits, err
-}
-
-// MarkOpened follows an Open that has taken a fence. It returns once no write to the object that any process has begun
-// will send a request that it has yet to save.
-func (h *Heads) MarkOpened(ctx context.Context, taken proof.Writer) error {
-	d := h.directory
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.markOpen(ctx, change{opened: h, mark: host.Random() | 1, fence: taken})
-}
-
-func (d *Directory) markOpen(ctx context.Context, c change) error {
-	for pause := lockPoll; ; pause = min(2*pause, hintLockTimeout) {
-		err := d.storeMark(ctx, c)
-		if !isUnwritable(err) {
-			return err
-		} else if d.log.dir == nil { // There is no directory, so no write has been able to lock a number.
-			return nil
-		}
-		if writing, unknown := d.log.dir.IsAnyNumberLocked(fileName, firstWriting, lastWriting); !writing {
-			// A write may also be waiting in the socket of any gateway.
-			if watched, err := d.log.dir.IsAnyNumberLocked(fileName, firstWatching, lastWatching); !watched {
-				return d.describe(errors.Join(unknown, err))
-			}
-		}
-		if d.wait(ctx, d.rt.NewSignal(), pause); ctx.Err() != nil {
-			return fmt.Errorf("a write is under way, or a gateway runs, and can't be told to stop: %w: %w", err, context.Cause(ctx))
-		}
-	}
-}
-
-func (d *Directory) storeMark(ctx context.Context, c change) error {
-	if d.closed {
-		return d.refusal
-	}
-	if d.state.make(c); d.open == nil {
-		return nil
-	}
-	d.queue = append(d.queue, c)
-	return d.await(ctx, &d.savers)
-}
-
-// LearnOpen keeps the fence of an Open that the shard has told of, so that the writes which begin from now on know it.
-func (h *Heads) LearnOpen(fence proof.Writer) {
-	d := h.directory
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if c := (change{opened: h, fence: fence}); d.open == nil {
-		d.state.make(c)
-	} else {
-		d.note(c)
-	}
-}
-
-// noteOpen takes in a mark and a fence, either of which may be zero. It also has the heads stored, even if there is no version, so that a rewrite keeps both.
-func (s *state) noteOpen(h *Heads, mark uint64, fence proof.Writer) {
-	o := &h.opens
-	if fence.Compare(o.last) > 0 {
-		s.opens++
-		o.last, o.counted, s.lastMark = fence, s.opens, s.lastMark+1
-	}
-	if mark != 0 && mark != o.mark {
-		s.opens++
-		o.mark, o.counted, s.lastMark = mark, s.opens, mark
-	}
-	if h.size == 0 {
-		s.count(h, recordOverhead+len(h.object)+headsSize)
-		h.directory.trim()
-	}
-}
-
-const fenceSize = 4 + 8
-
-// appendOpen appends the records of a mark and a fence, either of which may be zero.
-func appendOpen(b []byte, object string, mark uint64, fence proof.Writer) []byte {
-	if fence.Number != 0 {
-		b = appendRecord(b, kindOpenFence, object, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, fence.Epoch), fence.Number))
-	}
-	if mark != 0 {
-		b = appendRecord(b, kindOpened, object, binary.BigEndian.AppendUint64(nil, mark))
-	}
-	return b
-}
-
-func parseFence(fields []byte) proof.Writer {
-	return proof.Writer{Epoch: binary.BigEndian.Uint32(fields), Number: binary.BigEndian.Uint64(fields[4:])}
 }

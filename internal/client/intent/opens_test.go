@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,7 +76,7 @@ func TestAWriterThatHoldsTheLockOfARestoredDirectorySeesAnOpenInTheNewOne(t *tes
 	<-paused
 
 	check(t, errors.Join(os.RemoveAll(path), os.Rename(snapshot, path)))
-	check(t, openAt(t, path, asItIs).Heads(object).MarkOpened(ctx, proof.Writer{}))
+	check(t, openAt(t, path, asItIs).Heads(object).markOpened(ctx, proof.Writer{}))
 	signal := host.Real.NewSignal()
 	saving, err := d.StartSaveFor(write, object, id(3), request(3, 10), signal, nil)
 	close(resumed)
@@ -103,9 +105,8 @@ func TestAWriteIsStoppedByTheOpenOfWhateverDirectoryWasAtItsPath(t *testing.T) {
 			path, snapshot := filepath.Join(t.TempDir(), "state"), filepath.Join(t.TempDir(), "snapshot")
 			open := func(path string) proof.Writer {
 				d := openAt(t, path, asItIs)
-				token, err := d.Heads(object).MarkOpening(ctx)
-				check(t, errors.Join(err, d.Close()))
-				return proof.Writer{Number: 1, Nonce: token}
+				defer d.Close()
+				return proof.Writer{Number: 1, Nonce: tokensOfAnOpen(t, d)[0]}
 			}
 			d, anothers := openAt(t, path, asItIs), open(t.TempDir())
 			check(t, d.Save(ctx, object, id(1), request(1, 10)))
@@ -129,16 +130,97 @@ func TestAWriteIsStoppedByTheOpenOfWhateverDirectoryWasAtItsPath(t *testing.T) {
 	}
 }
 
-// A copy of the directory gives its next Open the token of the original's, which has failed.
-func TestAnOpenAfterAnAnswerStopsAWriteWhateverItsToken(t *testing.T) {
-	heads := openAt(t, t.TempDir(), asItIs).Heads(object)
-	open := proof.Writer{Number: 1, Nonce: must.Get(heads.MarkOpening(ctx))}
-	write := heads.BeginWrite(ctx, proof.Writer{})
-	defer write.End()
-	must.Equal(t, write.IsStoppedBy(open, false), false)
-	must.Equal(t, write.IsStoppedBy(open, true), true)
-	write.Know(proof.Writer{})
-	must.Equal(t, write.IsStoppedBy(open, false), true)
+// tokensOfAnOpen makes an Open, and returns the tokens that it has sent.
+func tokensOfAnOpen(t *testing.T, d *Directory) (tokens []uint64) {
+	check(t, d.Refresh(ctx))
+	opening := must.Get(d.Heads(object).BeginOpen(ctx))
+	defer opening.End()
+	check(t, opening.TakeFence(ctx, func(token uint64) (proof.Writer, error) {
+		tokens = append(tokens, token)
+		return proof.Writer{Number: uint64(len(tokens))}, nil
+	}))
+	return tokens
+}
+
+// beginAt begins a write in a process of its own.
+func beginAt(t *testing.T, path string, heard proof.Writer) *Write {
+	d := openAt(t, path, asItIs)
+	check(t, d.Refresh(ctx))
+	write := d.Heads(object).BeginWrite(ctx, heard)
+	t.Cleanup(write.End)
+	return &write
+}
+
+func needLinux(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has tags for paths, and IDs for lock files")
+	}
+}
+
+func TestAStandInsOpenStopsTheWritesOfEachDirectoryThatWasAtItsPath(t *testing.T) {
+	needLinux(t)
+	parent, aside := filepath.Join(t.TempDir(), "parent"), t.TempDir()
+	path := filepath.Join(parent, "state")
+	var writes []*Write
+	for _, name := range []string{"first", "second"} {
+		writes = append(writes, beginAt(t, path, proof.Writer{}))
+		check(t, os.Rename(parent, filepath.Join(aside, name)))
+	}
+	beginAt(t, t.TempDir(), proof.Writer{}) // A write at another path costs the Open nothing.
+	tokens := tokensOfAnOpen(t, openAt(t, path, asItIs))
+	must.Equal(t, len(tokens), 3)
+	for i, name := range []string{"first", "second"} {
+		check(t, errors.Join(os.RemoveAll(parent), os.Rename(filepath.Join(aside, name), parent)))
+		stops := func(token uint64) bool { return writes[i].IsStoppedBy(proof.Writer{Number: 1, Nonce: token}, false) }
+		must.Equal(t, slices.ContainsFunc(tokens, stops), true)
+		writes[i].End()
+	}
+	must.Equal(t, len(tokensOfAnOpen(t, openAt(t, path, asItIs))), 1)
+}
+
+func TestAFreeLockProvesTheEndOfAnOpenOnlyInItsOwnFile(t *testing.T) {
+	needLinux(t)
+	path, copied := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	d := openAt(t, path, asItIs)
+	check(t, d.Refresh(ctx))
+	opening := must.Get(d.Heads(object).BeginOpen(ctx))
+	open := proof.Writer{Number: 1, Nonce: d.identity()&proof.TokenDirectory | opening.record.token}
+	check(t, os.CopyFS(copied, os.DirFS(path)))
+	beside := beginAt(t, path, proof.Writer{})
+	check(t, beside.Check(ctx))
+	check(t, opening.lock.Close()) // Its process is killed.
+
+	must.Equal(t, beside.IsStoppedBy(open, false), true)
+	must.Equal(t, beside.Check(ctx), ErrOvertaken)
+	must.Equal(t, beginAt(t, copied, proof.Writer{}).IsStoppedBy(open, false), true)
+	must.Equal(t, beginAt(t, path, proof.Writer{}).IsStoppedBy(open, true), false)
+}
+
+func TestOnlyANewDirectoryPassesAnOpenWithNoToken(t *testing.T) {
+	open := proof.Writer{Number: 2}
+	must.Equal(t, beginAt(t, t.TempDir(), proof.Writer{Number: 1}).IsStoppedBy(open, false), true)
+	must.Equal(t, beginAt(t, t.TempDir(), proof.Writer{}).IsStoppedBy(open, false), false)
+}
+
+func TestTheRecordsOfFailedOpensOutlastARewriteAndEndWithASuccess(t *testing.T) {
+	path := t.TempDir()
+	recordsInLog := func() int { return len(beginAt(t, path, proof.Writer{}).opens.records) }
+	d := openAt(t, path, asItIs)
+	check(t, d.Refresh(ctx))
+	for range maxOpenRecords + 1 {
+		must.Get(d.Heads(object).BeginOpen(ctx)).End()
+	}
+	check(t, d.Close())
+	log := filepath.Join(path, fileName)
+	check(t, os.WriteFile(log, append(must.Get(os.ReadFile(log)), "torn"...), 0o600))
+	d = openAt(t, path, asItIs)
+	check(t, errors.Join(d.Save(ctx, object, id(1), request(1, 10)), d.Close()))
+	must.Equal(t, recordsInLog(), maxOpenRecords)
+
+	d = openAt(t, path, asItIs)
+	tokensOfAnOpen(t, d)
+	check(t, d.Close())
+	must.Equal(t, recordsInLog(), 0)
 }
 
 func TestAReadOutlastsAnotherProcessCuttingTheLogShort(t *testing.T) {

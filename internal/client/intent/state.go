@@ -133,9 +133,11 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 	case k == kindDisplaced && len(fields) >= headSize+4:
 		d.Heads(object).applyDisplaced(fields)
 	case k == kindOpened && len(fields) == 8:
-		s.noteOpen(d.Heads(object), binary.BigEndian.Uint64(fields), proof.Writer{})
+		s.noteOpen(d.Heads(object), openNews{mark: binary.BigEndian.Uint64(fields)})
 	case k == kindOpenFence && len(fields) == fenceSize:
-		s.noteOpen(d.Heads(object), 0, parseFence(fields))
+		s.noteOpen(d.Heads(object), openNews{fence: parseFence(fields)})
+	case k == kindOpenStage && len(fields) == openRecordSize:
+		s.noteOpen(d.Heads(object), openNews{record: parseOpenRecord(fields)})
 	case k == kindVouched && len(fields) == headSize+4:
 		d.Heads(object).applyVouched(fields)
 	case k == kindCertificate:
@@ -184,7 +186,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 }
 
 func (s *state) appendHeads(b []byte, h *Heads) []byte {
-	longer := appendOpen(h.appendTo(b), h.object, h.opens.mark, h.opens.last)
+	longer := h.opens.appendTo(h.appendTo(b), h.object)
 	s.count(h, len(longer)-len(b))
 	return longer
 }

@@ -24,6 +24,9 @@ type Ledger struct {
 	state   atomic.Pointer[state]
 	oldKeys oldKeys
 	doubts  store.Doubts
+	// term is that of the last entry, and termStart is the first entry of that term which this ledger has applied.
+	term      uint64
+	termStart atomic.Uint64
 }
 
 // state is never changed, only replaced.
@@ -204,8 +207,8 @@ func (s *state) covers(locator uint64) bool { return s.First <= locator && locat
 
 // Hint answers a Prepare from what this replica has applied, which may be behind.
 func (l *Ledger) Hint(request *pb.Request, result *Result) (err error) {
-	s := l.state.Load()
-	result.Shard = Snapshot{l, s}
+	result.Shard = l.Snapshot()
+	s := result.Shard.state
 	if err = l.find(s, request.Object, result); s.Epoch < l.info.Loss.GetEpoch() {
 		result.Status, result.Detail = pb.Reply_UNAVAILABLE, heldDetail
 	}

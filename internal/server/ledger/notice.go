@@ -10,8 +10,8 @@ import (
 //
 // A client whose seen head is not in the chain is asked for its proof instead, so that it learns exactly what was lost.
 func (l *Ledger) Notice(request *pb.Request, timeMillis int64, result *Result) error {
-	s := l.state.Load()
-	*result = Result{Shard: Snapshot{l, s}}
+	*result = Result{Shard: l.Snapshot()}
+	s := result.Shard.state
 	if err := l.find(s, request.Object, result); err != nil || result.Status != pb.Reply_OK {
 		return err
 	}

@@ -143,3 +143,18 @@ func TestNeitherAListingNorAReaderOfRecordsMeetsAnOpener(t *testing.T) {
 		must.Equal(t, len(must.Get(s.pageAfter(&pb.RecordsPosition{Last: math.MaxUint64})).Records), 1)
 	})
 }
+
+// A client counts a hint as an answer only if the log's answer has the same tenure.
+func TestTheTenureChangesWithTheLeaderAlone(t *testing.T) {
+	s := newShard(t)
+	tenureAfter := func(term uint64, millis int64) uint64 {
+		s.index++
+		s.store.Begin(store.Point{Index: s.index, Term: term})
+		must.Do(s.BeginEntry(Position{Index: s.index, TimeMillis: millis}))
+		return s.Snapshot().Tenure()
+	}
+	elected := tenureAfter(2, 0)
+	must.Equal(t, tenureAfter(2, 1000), elected)
+	must.Equal(t, tenureAfter(2, 0), elected) // A probe's entry is empty too.
+	must.Equal(t, tenureAfter(3, 0) == elected, false)
+}

@@ -10,23 +10,19 @@ import (
 // Snapshot is a shard's keys and floor at one position of its log. With it a reply can be made later, in another goroutine,
 // and still hand out no key that is newer than the request's own entry.
 type Snapshot struct {
-	Ledger *Ledger
-	state  *state
+	Ledger    *Ledger
+	state     *state
+	termStart uint64
 }
 
 // Snapshot returns the shard as it stands.
-func (l *Ledger) Snapshot() Snapshot { return Snapshot{l, l.state.Load()} }
+func (l *Ledger) Snapshot() Snapshot { return Snapshot{l, l.state.Load(), l.termStart.Load()} }
 
 // Generation is the active key generation.
 func (s Snapshot) Generation() proof.KeyGeneration { return s.state.generation() }
 
-// Tenure changes with each leader (tenures.go).
-func (s Snapshot) Tenure() uint64 {
-	if n := len(s.state.Tenures); n > 0 {
-		return s.state.Tenures[n-1].Index
-	}
-	return 0
-}
+// Tenure changes with each leader, once that has applied its first entry, and at no other time while it leads.
+func (s Snapshot) Tenure() uint64 { return s.termStart }
 
 // Earliest is as for the Ledger.
 func (s Snapshot) Earliest() int64 { return max(s.state.floorMillis(), s.state.Retention.GetClockMs()) }

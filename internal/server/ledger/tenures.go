@@ -21,6 +21,10 @@ type tenure struct {
 
 // BeginEntry comes before each entry. An empty one, as a new leader's first is, has no time.
 func (l *Ledger) BeginEntry(at Position) error {
+	if term := l.store.Term(); term != l.term {
+		l.term = term
+		l.termStart.Store(at.Index)
+	}
 	s := l.state.Load()
 	if n := len(s.Tenures); s.Level < pb.Level3 || n > 0 && (s.Tenures[n-1].TimeMs == 0) == (at.TimeMillis == 0) {
 		return nil

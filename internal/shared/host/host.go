@@ -77,6 +77,14 @@ type Dir interface {
 	// Identity returns a random number that goes with those locks, and so with every copy of the whole directory.
 	// It is 0 if none is stored, and none can be.
 	Identity(beside string) uint64
+	// LockFileID returns a number that goes with those very locks: no copy has it, nor does the directory after a reboot.
+	// It is 0 if the system can't tell.
+	LockFileID(beside string) uint64
+	// TagPath shows a tag of 24 bits to the machine's other processes, until the result is closed or this process ends.
+	// The tag stays with the directory's path, whatever becomes of the directory. The result is nil if the system can't do that.
+	TagPath(tag uint32) io.Closer
+	// PathTags returns the tags that the directory's path has now, each once.
+	PathTags() []uint32
 	// String names the directory in messages.
 	String() string
 }

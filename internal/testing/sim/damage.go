@@ -86,7 +86,7 @@ func (s *sim) replaceData(p *program, next *data) {
 func (s *sim) anySaved(m *member) *data { return recent(s, m.saved).copy() }
 
 func (s *sim) restore(p *program, _ scene) bool {
-	p.wentBack = true
+	p.lostUntil = max(p.lostUntil, s.Now())
 	return s.replace(p, func(*data) *data { return s.anySaved(p.member) })
 }
 
@@ -114,7 +114,7 @@ func (s *sim) mix(p *program, _ scene) bool {
 
 // corrupt damages files while the program is down.
 func (s *sim) corrupt(p *program, _ scene) bool {
-	p.wentBack = true
+	p.lostUntil = max(p.lostUntil, s.Now())
 	return s.replace(p, func(d *data) *data {
 		for range pick(s, 1, 1, 3) {
 			s.damageFile(p.member, d)
@@ -205,7 +205,7 @@ func (s *sim) clone(p *program, _ scene) bool {
 	if !s.mayForget(p.member) || len(p.programs) > 2 {
 		return false
 	}
-	p.damaged, p.wentBack = true, true
+	p.damaged, p.lostUntil = true, host.Forever
 	twin := s.install(p.member, fmt.Sprintf("%s/clone-%d", p.Name, len(s.undo)), pick(s, p.data.copy(), s.anySaved(p.member)))
 	s.start(twin)
 	// The original may be slow to hear that it is superseded, and meet its peers again before it does.

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -15,7 +16,7 @@ type openWatcher struct {
 	sentSoFar int
 	firstSent map[proof.ID]sending // This has each write's first request after a refusal, by its ID, and each Open, by its nonce.
 	keptOpens map[opener][]keptOpen
-	openedBy  map[opener][]*caller // These have begun an Open with the appliance's own state directory, or a copy of that.
+	openedBy  map[opener][]begunOpen // These have the appliance's own state directory, or a copy of that.
 }
 
 type opener struct{ name, object string }
@@ -26,13 +27,18 @@ type sending struct {
 	takes proof.Writer // An Open asks for this fence.
 }
 
+type begunOpen struct {
+	by *caller
+	at time.Duration
+}
+
 type keptOpen struct {
 	order int
 	fence proof.Writer
 }
 
 func (s *sim) startOpenWatcher() {
-	s.firstSent, s.keptOpens, s.openedBy = map[proof.ID]sending{}, map[opener][]keptOpen{}, map[opener][]*caller{}
+	s.firstSent, s.keptOpens, s.openedBy = map[proof.ID]sending{}, map[opener][]keptOpen{}, map[opener][]begunOpen{}
 }
 
 // sawSent takes a client's commit or Open.
@@ -77,10 +83,10 @@ func (s *sim) openElsewhere(ctx context.Context, c *caller, object string) {
 }
 
 // mayBeOvertaken reports whether a verdict is what the first write gets after an Open that its state directory has lost.
-// That takes a directory which has gone back, since another's Open closes no later write. Shards keep Opens from level 4 on.
+// That takes a directory which has gone back after the Open began, and another process, since a client remembers its own.
 func (s *sim) mayBeOvertaken(c *caller, v ledgerlock.Verdict) bool {
-	byAnother := slices.ContainsFunc(s.openedBy[opener{c.credentials.Identity.Name, v.Object}], func(by *caller) bool { return by != c })
 	p := s.running[c.process]
-	mayHaveLost := p != nil && p.wentBack && s.current.LevelInUse() >= pb.Level4
-	return v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.Resolved && byAnother && mayHaveLost
+	mayBeLost := func(o begunOpen) bool { return o.by != c && p != nil && o.at <= p.lostUntil }
+	isResolved := v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.Resolved
+	return isResolved && slices.ContainsFunc(s.openedBy[opener{c.credentials.Identity.Name, v.Object}], mayBeLost)
 }

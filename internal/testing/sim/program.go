@@ -30,7 +30,7 @@ type member struct {
 	copying             map[uint32]bool // the shards for which a node has ever asked for a peer's log
 	rotted              bool            // its disk may hold damage that nothing has read yet
 	damaged             bool            // it has run on something other than its own intact disk
-	wentBack            bool            // a disk of its may lack what was written: by a restore, a clone, a power cut or damage
+	lostUntil           time.Duration   // A disk of its may lack what was written before this: by a restore, a clone, a power cut or damage.
 	folder              *pb.ClusterMap  // of a node that was added later
 	newestIncarnation   uint64          // of a node, among those that have anchored anything
 	heldDown            bool            // it stays down through an admin's change
@@ -147,7 +147,7 @@ func (s *sim) kill(p *program) {
 // powerOff ends every process that uses the program's disk, and loses some of what was not synced.
 func (s *sim) powerOff(p *program) {
 	s.followLife(p)
-	p.metrics, p.wentBack = nil, true
+	p.metrics, p.lostUntil = nil, max(p.lostUntil, s.Now())
 	p.machine.Reboot()
 	for _, other := range p.programs {
 		if other.data == p.data && other.alive() {

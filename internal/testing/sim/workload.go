@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -166,9 +165,8 @@ func (s *sim) open(ctx context.Context, c *caller) {
 		s.openElsewhere(ctx, c, object)
 		return
 	}
-	if who := (opener{c.credentials.Identity.Name, object}); !slices.Contains(s.openedBy[who], c) {
-		s.openedBy[who] = append(s.openedBy[who], c)
-	}
+	who := opener{c.credentials.Identity.Name, object}
+	s.openedBy[who] = append(s.openedBy[who], begunOpen{c, s.Now()})
 	session, err := c.Open(ctx, object)
 	if err == nil {
 		if c.sessions[object] = session; s.Chance(0.3) {

@@ -57,8 +57,9 @@ type Disk struct {
 	stalls    int
 	stalled   []*task
 	holder    *Process // of the lock
-	numbers   map[numberLock]*Process
+	locks     *lockFile
 	identity  uint64
+	tags      []*pathTag
 }
 
 // move is a creation, a removal or a rename. It happens whole or not at all.
@@ -170,10 +171,19 @@ func (d *Disk) Copy() *Disk {
 func (d *Disk) ReplaceWith(other *Disk) {
 	d.files, d.durable = map[string]*file{}, map[string]*file{}
 	d.moved, d.moves = d.moved+len(d.moves), nil
-	d.numbers, d.identity = nil, other.identity
+	d.locks, d.identity = nil, other.identity
 	for name := range other.files {
 		other.CopyFile(name, d)
 	}
+}
+
+// Exchange moves each of two directories to the other's path, with its numbered locks. Nobody may be writing to either.
+func (d *Disk) Exchange(other *Disk) {
+	here, there := d.Copy(), other.Copy()
+	ourLocks, theirLocks := d.locks, other.locks
+	d.ReplaceWith(there)
+	other.ReplaceWith(here)
+	d.locks, other.locks = theirLocks, ourLocks
 }
 
 // CopyFile puts a file on another disk, durably, if it exists. A copy that takes time is made of these.

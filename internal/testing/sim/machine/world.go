@@ -70,6 +70,7 @@ type World struct {
 	pipes     []*Pipe
 	// These count all that there have been.
 	connections, flows int
+	lockFiles          uint64
 	mappings           map[netip.AddrPort]*Flow // by the address from which their datagrams come
 	cuts               map[[2]*Machine]int
 	filters            []*filter

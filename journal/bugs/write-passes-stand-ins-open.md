@@ -1,0 +1,28 @@
+# A running write committed after `reconcile`, if a stand-in directory had taken the `Open`
+
+Status: fixed
+
+## Who found it
+
+It was what remained of [an `Open` that its directory had lost](lost-directory-hides-open.md). Independent testing showed it on real processes.
+
+## How it showed
+
+A `commit` waited in an outage. Its state directory was moved aside, `reconcile` ran at that path, and the directory was moved back. The write then replaced a newer version.
+
+## Cause
+
+The stand-in had another identity, and left no trace in the write's directory. So its `Open` looked like that of another machine.
+
+## Fix
+
+A running write shows its identity under its path, outside the directory. An `Open` [takes a fence for each identity that it finds there](../proof-that-an-open-has-ended.md).
+That needs Linux, and the same root directory in both processes, as [the manual](../../docs/internals/client.md#opens) says.
+
+## Test
+
+`intent.TestAStandInsOpenStopsTheWritesOfEachDirectoryThatWasAtItsPath` on real files, and `intent.TestEveryShortOrderOfWritesAndOpens`.
+
+## Cost
+
+A client with writes under way holds one more file.
