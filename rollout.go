@@ -27,7 +27,7 @@ type Rollout struct {
 	// It is called for every object of the plan, and returns an error that matches fs.ErrNotExist for one that is to get none.
 	ContentsOf func(object string) ([]byte, error)
 	// SkipUnchanged has the plan leave out the objects that hold their contents from ContentsOf already.
-	// It keeps those whose heads are from before a loss, since their agents may have a lost version.
+	// It keeps those whose heads are from before a loss, since their agents may have a lost version, and hotfixes, which so become the rollout's.
 	SkipUnchanged bool
 	// Overwrite has the plan replace hotfixes with their contents from ContentsOf. A hotfix is a head with other contents, which another
 	// name than the plan's author made outside any rollout. Otherwise every run leaves those objects alone, and closes the ID there.
@@ -49,14 +49,16 @@ type Rollout struct {
 	IncludeDeleted bool
 
 	// Waves, if set, takes the objects in their order, and after each wave waits for the agents' reports on all that have
-	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count against MaxSilent, or else as failed.
+	// committed. The last wave is 100%. If Patience passes with no new report, the silent appliances count against MaxSilent, or else as failed.
 	// An agent that is confirming the change adds twice the length of its trial to that.
-	// Those whose agents were off before their wave, or are held, don't. A wave passes only if one of its objects has been applied.
-	// A run without Waves takes those of the plan, and its limits. A run of Objects stores none there, and a later run then needs its own.
+	// Those whose agents were off before their wave, or are held, don't. A wave passes only if an appliance has applied one of its commits
+	// that is still a head. The appliances of unchanged objects count too, if they have failed, or an unfinished rollout still awaits them.
+	// The first run of All that has Waves records them with its limits and its Patience. A run without Waves takes those, and none waits less long.
+	// A run of Objects records only its Patience, and a later run then needs Waves of its own.
 	Waves []RolloutWave
-	// MaxFailed is how many objects may fail, in all waves together, before the rollout stops.
+	// MaxFailed is how many appliances may fail, in all waves together, before the rollout stops.
 	MaxFailed int
-	// MaxSilent, if set, is how many objects may stay silent, in all waves together. They then don't count against MaxFailed.
+	// MaxSilent, if set, is how many appliances may stay silent, in all waves together. They then don't count against MaxFailed.
 	MaxSilent *int
 	// Watch is how long each wave is watched once its reports are in. An agent that fails in that time counts, and so does one
 	// that has applied the change and is not heard from after it. 0 takes the time of the plan.
@@ -79,7 +81,7 @@ type Rollout struct {
 	// Hotfix, if set, does the same for every object whose hotfix is left alone, with the name that made it.
 	// The name is empty if a salvage has lost the last version, which may have been a hotfix.
 	Hotfix func(object, author string)
-	// Reported, if set, gets the last known report on each committed object, when a rollout in waves ends.
+	// Reported, if set, gets the last known report on each of the objects whose appliances are counted, when a rollout in waves ends.
 	Reported func(RolloutStatus)
 	// Compare, if set with DryRun or PlanOnly, gets each object that would change, in order. Before is nil for one that would be created.
 	Compare func(object string, before, after []byte)
@@ -95,7 +97,7 @@ type (
 
 // The reasons for a stop.
 const (
-	// StoppedFailed means that more than MaxFailed objects have failed.
+	// StoppedFailed means that more than MaxFailed appliances have failed.
 	StoppedFailed = fleet.StopFailed
 	// StoppedSilent means that the failed and the silent together are more than that, or that some of the wave
 	// are silent and none has applied the change.
@@ -104,6 +106,8 @@ const (
 	StoppedUnproven = fleet.StopUnproven
 	// StoppedEmptyWave means that no object has committed in a wave that is a selector, as when all of them have moved.
 	StoppedEmptyWave = fleet.StopEmptyWave
+	// StoppedWithdrawn means that a later rollout has given some object its earlier contents back. The change then needs a new ID.
+	StoppedWithdrawn = fleet.StopWithdrawn
 	// StoppedUnfinished means that the context ended, or that a call failed.
 	StoppedUnfinished = fleet.StopUnfinished
 )
@@ -152,8 +156,8 @@ type RolloutCounts struct {
 	Waves     int  `json:"-"`
 	MaxFailed int  `json:"-"`
 	MaxSilent *int `json:"-"`
-	// Applied, Failed, Silent, Off, Held and Scheduled divide the committed objects by what the agents had reported at the last count.
-	// They include those that only the rollout's other runs name.
+	// Applied, Failed, Silent, Off, Held and Scheduled divide the appliances of the committed objects by what they had reported at the last count.
+	// They include those that only the rollout's other runs name, and those of the unchanged objects that hold the rollout up.
 	Applied   int `json:"-"`
 	Failed    int `json:"-"`
 	Silent    int `json:"-"`
@@ -168,6 +172,8 @@ type RolloutCounts struct {
 	Watching bool          `json:"-"`
 	Watch    time.Duration `json:"-"`
 	Watched  time.Duration `json:"-"`
+	// Timeout is how long a wave waits for the silent: the run's Patience, or that of the rollout's first run if it is longer.
+	Timeout time.Duration `json:"-"`
 	// Stopped is empty unless the rollout has stopped. Check it beside Outcome: it can be set after the last wave too.
 	Stopped RolloutStop `json:"-"`
 }
@@ -207,7 +213,8 @@ func runRollout(ctx context.Context, f fleet.Fleet, plan Rollout) (RolloutCounts
 		Select: plan.Select, Template: plan.Template, WaveEnds: plan.WaveEnds,
 		Contents: plan.Contents, ContentsOf: plan.ContentsOf, SkipUnchanged: plan.SkipUnchanged, OnlyExisting: plan.OnlyExisting,
 		Overwrite: plan.Overwrite, Rate: plan.Rate, DryRun: plan.DryRun, PlanOnly: plan.PlanOnly, Compare: plan.Compare,
-		Waves: plan.Waves, MaxFailed: plan.MaxFailed, MaxSilent: plan.MaxSilent, Watch: plan.Watch, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
+		Waves: plan.Waves, MaxFailed: plan.MaxFailed, MaxSilent: plan.MaxSilent, Watch: plan.Watch, Timeout: plan.Patience,
+		IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
 		Reported: func(status RolloutStatus) {
 			if plan.Reported != nil {
 				plan.Reported(status)
@@ -253,7 +260,8 @@ type RolloutQuery struct {
 type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
 	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Select, Waves, MaxFailed, MaxSilent, Watch and Overwrite,
-	// the Hotfixes and the Runs.
+	// its Timeout, the Hotfixes, the Runs, and the Unchanged objects whose appliances hold it up.
+	// From RevertRollout it has the Unrecovered objects, which are reverted, though an appliance may go on running the change.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
 	// RolloutHotfix is an Object that the plan leaves alone, and the Author of its head, if that is known.
@@ -263,8 +271,8 @@ type (
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
 	// RevertRollout sets MayHoldChange on a moved object, unless that is deleted or has its earlier contents again.
 	// ShowRollout adds the Report of a committed object's agent, with its ReportObject, any Error, whether it has RolledBack,
-	// and any kind of Silence: "unconfirmed", "after_applying", "after_hold", "maybe_off", "cloned", "unreadable" or "foreign_report",
-	// which comes with the ReportAuthor.
+	// and any kind of Silence: "unconfirmed", "after_applying", "after_hold", "maybe_off", "cloned", "unreadable", "superseded" or "foreign_report",
+	// which comes with the ReportAuthor. If several agents follow the object, those fields are of the worst, and Appliances counts them all.
 	RolloutStatus = fleet.Status
 	// RolloutState is what has become of a rollout, or of its revert, on one object.
 	RolloutState = fleet.State
@@ -289,6 +297,8 @@ const (
 	RolloutTooOld = fleet.TooOld
 	// RolloutUnknown means that the object gave no answer.
 	RolloutUnknown = fleet.Unknown
+	// RolloutUnchanged means that the object held its contents already, so the rollout has no commit to make there.
+	RolloutUnchanged = fleet.Unchanged
 	// RolloutReverted means that a revert has put the earlier contents back.
 	RolloutReverted = fleet.Reverted
 	// RolloutCreated means that a revert left the object alone, since the rollout made it, or made it again after a deletion.
@@ -356,6 +366,7 @@ func (c *Client) AbortRollout(ctx context.Context, q RolloutQuery) (RolloutRepor
 // RevertRollout aborts a rollout, and then puts back each object's own earlier contents wherever the rollout's version is
 // still the head. It starts at most rate commits a second, unless that is 0, and reports on the objects where the rollout
 // had committed, or may have before a loss. The revert is a rollout under the new ID: it can be run again, shown, aborted and reverted.
+// It then reads the reports, and waits up to the Patience for any appliance that is not known to run the earlier contents.
 func (c *Client) RevertRollout(ctx context.Context, q RolloutQuery, id ID, rate float64) (RolloutReport, error) {
 	return withFleet(ctx, c, q.Patience, func(f fleet.Fleet) (RolloutReport, error) { return f.Revert(ctx, q.query(), id, rate) })
 }

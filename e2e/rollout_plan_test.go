@@ -37,7 +37,10 @@ func TestAPlanIsReviewedAndRunLater(t *testing.T) {
 	sh, contents := c.admin(), file(t, []byte("a\nc\n"))
 	sh.run(usage, "rollout", contents, "--prefix", "s/", "--id", sh.newID(), "--diff").says("--dry-run")
 	sh.run(usage, "rollouts", "plan", contents, "--prefix", "s/", "--objects", names(t, "s/1")).says("--create")
-	planned := sh.run(ok, "rollouts", "plan", contents, "--prefix", "s/", "--diff", "--message", "Use c", "--create", "--objects", names(t, "s/5")).
+	onlyNew := names(t, "s/5")
+	sh.run(ok, "rollouts", "plan", contents, "--prefix", "s/", "--create", "--objects", onlyNew).says("planned: 1 object", "--objects "+onlyNew+" --create")
+	all := names(t, "s/1", "s/2", "s/3", "s/4", "s/5")
+	planned := sh.run(ok, "rollouts", "plan", contents, "--prefix", "s/", "--diff", "--message", "Use c", "--create", "--objects", all).
 		says("change s/1\n@@ -1,2 +1,2 @@\n a\n-b\n+c\n", "change s/2: as s/1\n", "change s/3\nbinary: 1 bytes", "-caf", "create s/5\n", "planned: 5 objects", "5 to commit")
 	if planned.said("\x1b") {
 		t.Errorf("the diff acts on a terminal: %s", planned)

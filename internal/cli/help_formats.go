@@ -15,8 +15,9 @@ With --json the result has id, prefix, dry_run, aborted and these:
   hotfixes          those of closed that --from leaves alone, each with its object and author in hotfix_objects
   unchanged         the objects that --from skips, which are not among objects
   contents_changed  whether the ID belongs to another plan, and difference says how
-  waves             wave, of, the counts, up to five failed_objects, and why it stopped: failed, silent,
-                    unproven (none of the wave has applied it) or unfinished (a signal or an error)
+  waves             wave, of, the counts of appliances, up to five failed_objects, and why it stopped: failed, silent,
+                    unproven (none of the wave has applied it), empty_wave, withdrawn (a later rollout has taken it back)
+                    or unfinished (a signal or an error)
 A line of --diff has object, any creates and approval, and either diff or same_as, which names an earlier object with that diff.`
 
 	ShowFormat = `
@@ -25,12 +26,14 @@ An object may also be reused (the ID belongs to other contents), too_old (to tel
 Uncompared means that the ID has committed there, perhaps with other contents: they are gone, or the profile is an operator's.
 
 With --json, a line of --list has object, state, report, and any version, report_object, error, rolled_back and silence.
+Those are of the object's worst appliance, and appliances has the counts of all.
 A silence is unconfirmed, after_applying, after_hold or after_scheduling (it then lost contact), maybe_off (the nodes can't vouch that it
-has been off since before its wave), cloned (two copies keep its report), unreadable, or foreign_report (report_author
-wrote it, and not the agent).
+has been off since before its wave), cloned (two copies keep its report), unreadable, superseded (by a later version),
+or foreign_report (report_author wrote it, and not the agent).
 The last line has id, prefix, aborted, no_plan, objects, a count for each state, and the plan's author, message, match,
-overwrite, waves, max_failed and watch_seconds. Each of its runs has author, began, objects and those last three.
-It has hotfix_objects, as in rollout, if the plan leaves any alone. Those are not among objects.
+overwrite, waves, max_failed, watch_seconds and timeout_seconds. Each of its runs has author, began, objects and those last four.
+It has hotfix_objects, as in rollout, if the plan leaves any alone, and unchanged_objects if the appliances of any
+hold its waves up. Those are not among objects.
 rollouts abort and rollouts revert print the states and counts in the same form.`
 
 	RevertFormat = `
@@ -39,7 +42,9 @@ It counts only the objects where the rollout committed, and changes only those t
 moved on, were created by the rollout, or have earlier contents that are dropped or damaged, or else NEW is closed, reused,
 too_old or unknown there. An object also counts, as lost, if a loss may have taken the rollout's version, which its
 appliance then keeps until you commit a new one. One that has moved on may still hold the change, unless it is deleted or
-has its earlier contents again. With --json that is may_hold_change, and reverts in the last line is the rollout's ID.`
+has its earlier contents again. With --json that is may_hold_change, and reverts in the last line is the rollout's ID.
+It also counts unrecovered_objects: those with an appliance that rejects the earlier contents, or has never applied them and
+stays silent for --timeout.`
 
 	FleetFormat = `
 

@@ -84,7 +84,7 @@ func planRolloutCommand() *cobra.Command {
 		Short: "Store a rollout's plan, to review it and run it later",
 		Long: `Store the plan that rollout would, and commit to none of its objects. Without --id or --id-file it mints an ID.
 It prints the command that runs the plan. That leaves alone any object that changes meanwhile.
---objects and --list name the objects that --create is to make.
+--objects and --list name the objects that --create is to make, and that command then takes only those.
 
 Exit codes: 0 the ID has this plan, 5 it has another, 3 it has been aborted, 1 an error: run it again with the same ID.`,
 	}
@@ -124,9 +124,6 @@ func (r *rolloutFlags) execute(cmd *cobra.Command, args []string) (err error) {
 	}
 	if err := r.read(cmd, args, &plan); err != nil {
 		return err
-	}
-	if r.planOnly {
-		plan.All, plan.Objects, plan.Include = true, nil, append(plan.Include, plan.Objects...)
 	}
 	return r.WithClient(cmd, func(c *cli.Invocation) error {
 		c.BoundMemory()
@@ -203,7 +200,7 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 			boundMemory()
 		}
 		switch {
-		case n.Objects == 0:
+		case n.Objects+n.Unchanged == 0:
 			bar.Show("planning", n.Planned, 0)
 		case n.Asked < n.Objects || r.dryRun:
 			bar.Show("checking", n.Asked, n.Objects)
@@ -232,7 +229,7 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 	switch result.Outcome = result.RolloutCounts.Outcome().String(); {
 	case r.planOnly && !result.ContentsChanged && !result.Aborted:
 		result.Outcome = outcomePlanned
-	case result.Waves > 0 && result.Objects > 0 && !r.rehearses():
+	case result.Waves > 0 && !r.rehearses():
 		result.setWaves(waves)
 	}
 	if len(plan.Waves) > 0 && r.rehearses() && result.Objects > 0 {
@@ -336,7 +333,7 @@ func (r *rolloutFlags) print(c *cli.Invocation, n rolloutResult) {
 func (r *rolloutFlags) advise(c *cli.Invocation, n rolloutResult) error {
 	flags := append(r.given(c.Cmd), "--id", n.ID.String())
 	if !r.planOnly {
-		flags = append(flags, cli.GivenFlags(c.Cmd, "rate", "verdicts", "waves", "max-failed", "max-silent", "watch")...)
+		flags = append(flags, cli.GivenFlags(c.Cmd, "rate", "verdicts", "waves", "max-failed", "max-silent", "watch", "timeout")...)
 	}
 	again := cli.Suggest(c.Cmd, "rollout", c.Cmd.Flags().Args(), append(flags, c.CompressFlag()...)...)
 	if n.WaveResult != nil {
@@ -371,7 +368,7 @@ func (r *rolloutFlags) advise(c *cli.Invocation, n rolloutResult) error {
 	case n.Unknown > n.TooOld && !r.dryRun:
 		cli.Note(c.Cmd, "to finish, with the same contents:\n  %s", again)
 	case n.Stopped != "":
-		cli.Note(c.Cmd, "it ended before the last reports were in. To wait for them:\n  %s", again)
+		cli.Note(c.Cmd, "it ended before it had the last reports and heads. To wait for them:\n  %s", again)
 		return cli.ExitUnknown
 	case n.Aborted:
 		cli.Note(c.Cmd, "the rollout has been aborted, so no run will commit: the change needs a new ID")

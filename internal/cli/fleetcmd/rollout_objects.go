@@ -102,14 +102,11 @@ func (o *objectChoice) usesLabels(cmd *cobra.Command) bool {
 // given returns the flags that make the same choice.
 func (o *objectChoice) given(cmd *cobra.Command) []string {
 	flags := cli.GivenFlags(cmd, "from", "prefix", "match", "select")
-	if cmd.Name() == "plan" && o.selector != "" {
-		flags = append(flags, cli.GivenFlags(cmd, "template")...)
-	}
-	if cmd.Name() != "plan" { // A run of a reviewed plan takes all of it.
+	if cmd.Name() != "plan" || o.namesObjects() || o.selector != "" { // A run of a plan needs no template for the plan's waves.
 		flags = append(flags, cli.GivenFlags(cmd, "objects", "list", "column", "template")...)
-		if o.create {
-			flags = append(flags, "--create")
-		}
+	}
+	if o.create && (cmd.Name() != "plan" || o.namesObjects()) {
+		flags = append(flags, "--create")
 	}
 	if o.openPrefix {
 		flags = append(flags, "--open-prefix")

@@ -89,16 +89,8 @@ func showWave(bar *cli.ProgressBar, n ledgerlock.RolloutCounts) {
 	}
 }
 
-// reportCounts divide the committed objects by what became of the change on their appliances.
-type reportCounts struct {
-	Applied    int `json:"applied"`
-	Failed     int `json:"failed"`
-	RolledBack int `json:"rolled_back"`
-	Silent     int `json:"silent"`
-	Off        int `json:"off"`
-	Held       int `json:"held"`
-	Scheduled  int `json:"scheduled"`
-}
+// reportCounts divide the appliances by what became of the change there.
+type reportCounts fleet.ReportCounts
 
 func (n reportCounts) String() string {
 	unlessNone := func(format string, count int) string {
@@ -145,7 +137,7 @@ func (w *wavesResult) add(o ledgerlock.RolloutStatus) {
 
 func (n *rolloutResult) setWaves(w *wavesResult) {
 	n.WaveResult, w.Wave, w.Of, w.Stopped = w, n.Wave, n.Waves, n.Stopped
-	w.reportCounts = reportCounts{n.Applied, n.Failed, n.RolledBack, n.Silent, n.Off, n.Held, n.Scheduled}
+	w.reportCounts = reportCounts{Applied: n.Applied, Failed: n.Failed, RolledBack: n.RolledBack, Silent: n.Silent, Off: n.Off, Held: n.Held, Scheduled: n.Scheduled}
 	if n.Stopped != "" && n.Stopped != ledgerlock.StoppedUnfinished {
 		n.Outcome = outcomeStopped
 	}
@@ -167,6 +159,17 @@ func failure(o ledgerlock.RolloutStatus) string {
 
 // remark says what else is known of an appliance that has failed or is silent.
 func remark(o ledgerlock.RolloutStatus) string {
+	text := remarkOnWorst(o)
+	if n := o.Appliances; n.Applied+n.Failed+n.Silent+n.Off+n.Held+n.Scheduled > 1 {
+		text += fmt.Sprintf(" (of its appliances, %s)", reportCounts(n))
+	}
+	if o.State == ledgerlock.RolloutUnchanged {
+		text += " (its object held these contents already)"
+	}
+	return text
+}
+
+func remarkOnWorst(o ledgerlock.RolloutStatus) string {
 	switch {
 	case o.RolledBack:
 		return " (rolled back)"
@@ -186,6 +189,8 @@ func remark(o ledgerlock.RolloutStatus) string {
 		return " (it is cloned, and its report speaks for only one copy)"
 	case o.Silence == fleet.ForeignReport:
 		return fmt.Sprintf(" (its report was written by %q, and not by its agent)", o.ReportAuthor)
+	case o.Silence == fleet.Superseded:
+		return " (a later version has taken its place, so it counts against no limit)"
 	case o.Silence == fleet.Unreadable:
 		return " (its report can't be read, or its agent can't write it)"
 	}
@@ -198,6 +203,9 @@ func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again s
 	var how string
 	explained := slices.ContainsFunc(n.WaveResult.silent, func(o ledgerlock.RolloutStatus) bool { return o.Silence != "" })
 	switch {
+	case n.Stopped == ledgerlock.StoppedWithdrawn:
+		cli.Note(c.Cmd, "stopped, since a later rollout has given some of its objects their earlier contents back. If the change is still wanted, use a new ID")
+		return
 	case n.Stopped == ledgerlock.StoppedFailed:
 		how = tolerating
 		cli.Note(c.Cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, n.MaxFailed)
@@ -208,10 +216,10 @@ func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again s
 		cli.Note(c.Cmd, "stopped, since %s. %s", noReports, widen)
 	case n.Stopped == ledgerlock.StoppedSilent && n.MaxSilent != nil && n.Silent > *n.MaxSilent:
 		how = ", once they are back or with --waves and a higher --max-silent"
-		cli.Note(c.Cmd, "stopped, since %d stayed silent for %s (--timeout), and --max-silent is %d", n.Silent, c.Timeout, *n.MaxSilent)
+		cli.Note(c.Cmd, "stopped, since %d stayed silent for %s (--timeout), and --max-silent is %d", n.Silent, n.Timeout, *n.MaxSilent)
 	case n.Stopped == ledgerlock.StoppedSilent && n.MaxSilent == nil && n.Failed+n.Silent > n.MaxFailed:
 		how = tolerating + ", or a --max-silent for the silent"
-		cli.Note(c.Cmd, "stopped, since %d failed, %d stayed silent for %s (--timeout), and --max-failed is %d", n.Failed, n.Silent, c.Timeout, n.MaxFailed)
+		cli.Note(c.Cmd, "stopped, since %d failed, %d stayed silent for %s (--timeout), and --max-failed is %d", n.Failed, n.Silent, n.Timeout, n.MaxFailed)
 	case n.Unsent == 0:
 		cli.Note(c.Cmd, "no object is left, but the last wave has not passed, since none of its appliances has applied the change")
 	default:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -85,8 +86,8 @@ func showRolloutCommand() *cobra.Command {
 		Long: `Count the objects where the rollout has committed, where its ID is closed, that have moved (another change
 came first), and that are pending. It changes nothing.
 
-Each committed object is also applied, failed, held or silent, by what agent --report has said about its version,
-or off if a run in waves has recorded that its agent was off before the change.
+Each appliance of a committed object is applied, failed, held or silent, by what agent --report has said about its version,
+or off if a run in waves has recorded that it was off before the change.
 Reports are found under any name that this profile may read. --list prints each object, and why it failed.
 The counts are followed by each run's author and waves, which may differ from the plan's, and by any hotfixes.` + cli.ShowFormat,
 	}
@@ -134,7 +135,7 @@ func revertRolloutCommand() *cobra.Command {
 version is still the head. Running it again with the same IDs, from any machine, finishes the job and repeats nothing.
 
 Exit codes: 0 the change has been undone everywhere. Otherwise the first that applies: 5 NEW belongs to other
-contents, 4 some object has no proof yet, 3 some object may still hold the change, and is named, or the plan is lost.` + cli.RevertFormat,
+contents, 4 some object has no proof yet, 3 some object or appliance may still hold the change, and is named, or the plan is lost.` + cli.RevertFormat,
 	}
 	r := addReportFlags(cmd, revertStates)
 	r.NoIntents = true // A rollout that has been suspended may hold the state directory's lock.
@@ -172,6 +173,7 @@ type reportFlags struct {
 	prefix        string
 	list          bool
 	countsReports bool
+	appliances    fleet.ReportCounts
 	mayHoldChange int          // This counts the objects that have moved on, and may still hold a change that is being reverted.
 	anyReport     bool         // Something is known of the agent of some object.
 	revertIDs     *cli.IDFlags // This is nil unless the command is a revert.
@@ -239,6 +241,7 @@ func (r *reportFlags) run(idText string, call func(*cli.Invocation, ledgerlock.R
 		if r.mayHoldChange > 0 {
 			cli.Note(r.cmd, "%s may still hold the change, under a later version: roll the right contents out to each", cli.Plural(r.mayHoldChange, "object"))
 		}
+		r.mentionUnrecovered(report.Unrecovered)
 		r.printSummary(id, report, objects, counts)
 		if err := out.Flush(); err != nil {
 			cli.Note(r.cmd, "%v", err) // The error changes no verdict, so it must not change the exit code.
@@ -249,9 +252,8 @@ func (r *reportFlags) run(idText string, call func(*cli.Invocation, ledgerlock.R
 
 // take counts one object, and prints it if need be.
 func (r *reportFlags) take(o ledgerlock.RolloutStatus, counts map[ledgerlock.RolloutState]int, bar *cli.ProgressBar) {
-	if counts[o.State]++; o.RolledBack {
-		counts[fleet.RolledBack]++
-	}
+	counts[o.State]++
+	r.appliances = r.appliances.Plus(o.Appliances)
 	if o.MayHoldChange {
 		r.mayHoldChange++
 	}
@@ -283,6 +285,21 @@ func (r *reportFlags) mention(o ledgerlock.RolloutStatus, nth int) {
 	}
 }
 
+// mentionUnrecovered counts and names the objects whose appliances may go on running a change that has been reverted.
+func (r *reportFlags) mentionUnrecovered(objects []ledgerlock.RolloutStatus) {
+	r.mayHoldChange += len(objects)
+	for _, o := range objects[:min(len(objects), maxNamedMoved)] {
+		if o.Report == ledgerlock.RolloutFailed {
+			cli.Note(r.cmd, "failed: an appliance of %q has rejected the earlier contents: %q", o.Object, o.Error)
+		} else {
+			cli.Note(r.cmd, "silent: an appliance of %q has never applied the earlier contents, and has yet to report on them", o.Object)
+		}
+	}
+	if len(objects) > 0 {
+		cli.Note(r.cmd, "the appliances of %s may still run the change: roll out contents that they take, or run this again once they have reported", cli.Plural(len(objects), "object"))
+	}
+}
+
 func statusLine(o ledgerlock.RolloutStatus) string {
 	line := strings.TrimSpace(fmt.Sprintf("%s %s %s", o.State, cli.Quote(o.Object), o.Report))
 	if o.Error != "" {
@@ -306,10 +323,10 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 		}
 	}
 	if r.countsReports {
-		for _, report := range []fleet.State{fleet.Applied, fleet.Failed, fleet.RolledBack, fleet.Silent, fleet.Off, fleet.Held, fleet.Scheduled} {
-			summary[string(report)] = counts[report]
-		}
-		n := reportCounts{counts[fleet.Applied], counts[fleet.Failed], counts[fleet.RolledBack], counts[fleet.Silent], counts[fleet.Off], counts[fleet.Held], counts[fleet.Scheduled]}
+		n := reportCounts(r.appliances)
+		maps.Copy(summary, map[string]any{
+			"applied": n.Applied, "failed": n.Failed, "rolled_back": n.RolledBack, "silent": n.Silent, "off": n.Off, "held": n.Held, "scheduled": n.Scheduled,
+		})
 		parts[len(parts)-1] += fmt.Sprintf("; of the %s, %s", states[0], n.String())
 	}
 	title := fmt.Sprint("rollout ", id)
@@ -330,7 +347,7 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 			text += fmt.Sprintf("; --select %q", report.Select)
 		}
 		if len(report.Waves) > 0 {
-			terms := fleet.Terms{Waves: report.Waves, MaxFailed: report.MaxFailed, MaxSilent: report.MaxSilent, Watch: report.Watch}
+			terms := fleet.Terms{Waves: report.Waves, MaxFailed: report.MaxFailed, MaxSilent: report.MaxSilent, Watch: report.Watch, Timeout: report.Timeout}
 			addTerms(summary, terms)
 			text += fmt.Sprint("; ", terms)
 		}
@@ -361,6 +378,19 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 		}
 		text += fmt.Sprintf("\nhotfix by %s, left alone: %s", author, cli.Quote(h.Object))
 	}
+	if len(report.Unchanged) > 0 {
+		summary["unchanged_objects"] = report.Unchanged
+	}
+	for i, o := range report.Unchanged {
+		if i == maxNamedMoved && !r.list {
+			text += fmt.Sprintf("\nand %d more, which --list names", len(report.Unchanged)-i)
+			break
+		}
+		text += "\n" + statusLine(o)
+	}
+	if len(report.Unrecovered) > 0 {
+		summary["unrecovered_objects"] = report.Unrecovered
+	}
 	if r.countsReports {
 		summary["runs"] = runs
 	}
@@ -376,6 +406,9 @@ func addTerms(fields map[string]any, t fleet.Terms) map[string]any {
 	}
 	if t.Watch > 0 {
 		fields["watch_seconds"] = t.Watch.Seconds()
+	}
+	if t.Timeout > 0 {
+		fields["timeout_seconds"] = t.Timeout.Seconds()
 	}
 	return fields
 }

@@ -149,6 +149,8 @@ const (
 	Dropped   State = "dropped"
 	Damaged   State = "damaged"
 	Lost      State = "lost"
+	// Unchanged is for an object that held its contents already, and whose appliances hold the rollout up.
+	Unchanged State = "unchanged"
 	// Uncompared takes the place of Committed in all that an operator is told, and where the contents are dropped or damaged.
 	Uncompared State = "uncompared"
 )

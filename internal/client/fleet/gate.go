@@ -6,7 +6,7 @@ import (
 )
 
 // The gate is the one rule by which a run in waves goes on or stops. It does no I/O. Its input covers the whole plan:
-// the commits of every run, the reports on them, and the objects of which the cluster can't say whether they have committed.
+// the commits of every run, the unchanged objects, the reports on both, and the objects of which the cluster can't say whether they have committed.
 // Whatever is not known counts against a limit, so no doubt lets a wave pass.
 
 // decision is what the gate tells a run to do. The zero value lets no run go on.
@@ -20,6 +20,8 @@ const (
 	stopUnproven
 	// stopEmpty means that a ring has no commit, though the run would go on to a later one.
 	stopEmpty
+	// stopWithdrawn means that a later rollout has put some object's earlier contents back.
+	stopWithdrawn
 	awaitReports
 	watchWave
 	// fillWave lets the run add objects to the open wave, which lacks some.
@@ -33,11 +35,13 @@ type gate struct {
 	// sizes are the numbers of the run's own objects at which its waves end. A wave also ends with its ring, whatever its size.
 	sizes     []int
 	maxFailed int
-	// maxSilent is the limit of the silent objects. If it is nil, they count against maxFailed.
+	// maxSilent is the limit of the silent appliances. If it is nil, they count against maxFailed.
 	maxSilent *int
 	// ring is that of the next object that the run would add, and planned has the rings in which the plan was to change any.
 	ring    uint8
 	planned ringSet
+	// unchanged has the rings that a selector chose, and in which some object held its contents already.
+	unchanged ringSet
 	// open is the first wave that has not passed.
 	open int
 	// exhausted means that the run has no object left to add.
@@ -50,8 +54,10 @@ type gate struct {
 
 // standing sums up a plan's objects.
 type standing struct {
-	// The objects that count against the limit have failed, owe a report, or have no verdict that can be had.
+	// These count against the limit: the appliances that have failed or owe a report, and the objects that have no verdict that can be had.
 	failed, awaited, unjudged int
+	// withdrawn counts the commits that a later rollout has taken back.
+	withdrawn int
 	// scheduled counts the appliances that are online, and wait for their windows. No wave passes before they have reported.
 	scheduled int
 	// trial is the longest that any of the awaited appliances has announced.
@@ -62,12 +68,15 @@ type standing struct {
 	rings ringSet
 	// last is the last wave that has a commit.
 	last waveStanding
+	// proven has the rings in which an appliance has applied an unchanged head, and untried those with an unchanged head whose wave never passed.
+	proven, untried ringSet
 }
 
 // waveStanding counts the commits of one wave.
 type waveStanding struct {
-	number, commits, own, applied, awaited int
-	rings                                  ringSet
+	number, commits, own, awaited int
+	// rings has those with a commit, and proven those in which an appliance vouches for one.
+	rings, proven ringSet
 }
 
 // add counts a committed object, which is in some wave and ring, and may be one of the run's own.
@@ -83,17 +92,29 @@ func (s *standing) add(status Status, wave int, ring uint8, own bool) {
 	if in.commits++; own {
 		s.own, in.own = s.own+1, in.own+1
 	}
-	switch {
-	case status.Report == Failed:
-		s.failed++
-	case status.Report == Applied:
-		in.applied++
-	case status.Report == Scheduled && !status.deleted:
-		s.scheduled++
-	case status.isAwaited():
-		s.awaited, in.awaited = s.awaited+1, in.awaited+1
-		s.trial = max(s.trial, status.trial)
+	if status.vouches {
+		in.proven = in.proven.with(ring)
 	}
+	in.awaited += status.awaited
+	s.addAppliances(status)
+}
+
+// addUnchanged counts an object that held its contents already. It is in no wave, so it vouches only for a ring that is left out.
+func (s *standing) addUnchanged(status Status, ring uint8, untried bool) {
+	if status.vouches {
+		s.proven = s.proven.with(ring)
+	}
+	if untried {
+		s.untried = s.untried.with(ring)
+	}
+	s.addAppliances(status)
+}
+
+func (s *standing) addAppliances(status Status) {
+	s.failed += status.Appliances.Failed
+	s.scheduled += status.Appliances.Scheduled
+	s.awaited += status.awaited
+	s.trial = max(s.trial, status.trial)
 }
 
 // waitsAfter reports whether a run still waits for reports after so long with no news. A patience of 0 has no end.
@@ -102,14 +123,10 @@ func (s standing) waitsAfter(silence, patience time.Duration) bool {
 	return patience == 0 || silence <= patience+2*s.trial
 }
 
-// isAwaited reports whether a report on the object is still to come. None is for a deleted object, or from an agent that has
-// reported on a later version. A later version alone excuses nobody, since the appliance may be cut off and never fetch it.
-func (s *Status) isAwaited() bool {
-	return !s.deleted && (s.weight == noAgent || s.weight == agentAwaited)
-}
-
 func (g gate) decide(s standing) decision {
-	switch unproven := s.last.number == g.open && s.last.applied == 0; {
+	switch unproven := s.last.number == g.open && s.last.proven&s.last.rings.first() == 0; {
+	case s.withdrawn > 0:
+		return stopWithdrawn
 	case s.failed > g.maxFailed:
 		return stopFailed
 	case s.failed+s.unjudged > g.maxFailed:
@@ -122,6 +139,12 @@ func (g gate) decide(s standing) decision {
 		return stopSilent
 	case g.maxSilent == nil && s.failed+s.awaited+s.unjudged > g.maxFailed:
 		return stopUnjudged
+	case g.leftOut(s) != 0 && s.scheduled > 0:
+		return awaitReports
+	case g.leftOut(s)&^s.proven != 0:
+		return stopUnproven
+	case g.leftOut(s)&s.untried != 0 && g.unwatched && s.last.commits == 0:
+		return watchWave
 	case !g.isDue(s) && g.skipsRing(s):
 		return stopEmpty
 	case !g.isDue(s):
@@ -138,6 +161,18 @@ func (g gate) decide(s standing) decision {
 		return stopEmpty
 	}
 	return passWave
+}
+
+// leftOut returns the rings that the run is about to pass without a commit, since they hold their contents already.
+// A run that has nothing at all to commit also answers for whatever an earlier rollout has left untried.
+func (g gate) leftOut(s standing) ringSet {
+	switch rings := g.unchanged &^ g.planned; {
+	case !g.exhausted:
+		return rings.before(g.ring) &^ rings.before(s.rings.last())
+	case s.last.commits == 0:
+		return rings | s.untried
+	}
+	return 0
 }
 
 // skipsRing reports whether the run would go on past a ring in which nothing has tried the change, as when all of its objects have moved.

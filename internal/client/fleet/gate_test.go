@@ -6,7 +6,7 @@ import "testing"
 func TestSilenceAndFailureHaveTheirOwnLimits(t *testing.T) {
 	const n = 4
 	for i := range n * n * n * n * (n + 1) {
-		s := standing{failed: i % n, awaited: i / n % n, unjudged: i / n / n % n, last: waveStanding{number: 1, commits: 9, applied: 1}}
+		s := standing{failed: i % n, awaited: i / n % n, unjudged: i / n / n % n, last: waveStanding{number: 1, commits: 9, rings: 1, proven: 1}}
 		g := gate{maxFailed: i / n / n / n % n, open: 1, exhausted: true}
 		within := s.failed+s.awaited+s.unjudged <= g.maxFailed
 		if limit := i / n / n / n / n; limit < n {

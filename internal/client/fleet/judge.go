@@ -34,13 +34,15 @@ type Status struct {
 	// RolledBack is set if an appliance that has failed has gone back to its last good version.
 	RolledBack bool    `json:"rolled_back,omitzero"`
 	Silence    Silence `json:"silence,omitzero"`
+	// Appliances counts all the agents of the object. Report, and the fields that go with it, are of the one that fares worst.
+	Appliances ReportCounts `json:"appliances,omitzero"`
 
 	hash    proof.Hash    // This is that of the version.
 	head    proof.Version // This was the object's head when it was asked.
-	before  proof.Version // This is the version before the rollout's, if MayHoldChange is set.
-	deleted bool          // The object was deleted when the reports were counted.
+	before  proof.Version // This is the version before the rollout's, in a revert.
 	trial   time.Duration // This is the longest trial that any of its agents has under way.
-	weight  weight        // This is the highest among its agents.
+	awaited int           // This counts its silent appliances that still owe a report.
+	vouches bool          // The version is still the head, and an appliance's success with it may pass a wave.
 
 	uncompared bool // The ID has committed the planned version, whose contents could not be compared with the plan's.
 }

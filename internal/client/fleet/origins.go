@@ -16,6 +16,10 @@ type origin struct {
 	// reverts is the rollout that it undoes. It is not known if the revert is unplanned, which means that it could store no plan.
 	reverts   proof.ID
 	unplanned bool
+	// hidden is set if the profile can't read its plan, and so can't tell whether it is a revert.
+	hidden bool
+	// unfinished is set if it has begun to go in waves, and no run has passed them all.
+	unfinished bool
 }
 
 // origins finds out which of the IDs in objects' histories are rollouts'. It remembers those, since each is on many objects.
@@ -49,12 +53,13 @@ func (o *origins) of(ctx context.Context, id proof.ID) (origin, error) {
 func (o *origins) ask(ctx context.Context, id proof.ID) (origin, error) {
 	switch p, err := o.readHeader(ctx, id); {
 	case err == nil:
-		return origin{rollout: true, reverts: p.Change.Reverts}, nil
+		unfinished, err := o.isUnfinished(ctx, p)
+		return origin{rollout: true, reverts: p.Change.Reverts, unfinished: unfinished}, err
 	case errors.Is(err, ErrNotFound):
 		marked, err := o.hasMark(ctx, proof.PlanRoot(id)+proof.UnplannedMark, id)
 		return origin{rollout: marked, unplanned: marked}, err
 	case errors.Is(err, link.ErrDenied), errors.As(err, new(*brokenPlan)): // The ID has a root. Whoever may read a rollout's plan may read that of its revert.
-		return origin{rollout: true}, nil
+		return origin{rollout: true, hidden: true}, nil
 	case errors.Is(err, link.ErrTooOld): // The ID is from before there were plans.
 		return origin{}, nil
 	default:
@@ -62,10 +67,48 @@ func (o *origins) ask(ctx context.Context, id proof.ID) (origin, error) {
 	}
 }
 
-func (o *origins) isRollout(ctx context.Context, id proof.ID) (bool, error) {
-	found, err := o.of(ctx, id)
-	return found.rollout, err
+func (o *origins) isUnfinished(ctx context.Context, p *plan) (bool, error) {
+	first, err := o.Fleet.ask(ctx, o.Client.Lookup, o.newWaveLog(p).nextName(), p.id)
+	if first.Head == 0 {
+		return false, fatal(err)
+	}
+	finished, err := o.hasMark(ctx, p.name+string(PhaseFinished), p.id)
+	return !finished, err
 }
+
+// findHotfix reports whether a version is a hotfix, and whose: another name has made it outside any rollout.
+// A revert's version is judged by the one that it brought back. If a retention has dropped that, it is a hotfix of nobody known.
+func (o *origins) findHotfix(ctx context.Context, object string, version Receipt, s *sweep) (author string, isHotfix bool, _ error) {
+	for !version.Deletes() {
+		found, err := o.of(ctx, version.ID)
+		if err != nil || !found.rollout {
+			return version.Author, version.Author != o.Identity.Name, err
+		}
+		restores, err := o.restores(ctx, object, version, found, s)
+		if err != nil || !restores {
+			return "", false, err
+		}
+		version, err = o.Client.Receipt(ctx, object, version.Head.Version-2)
+		if err != nil {
+			return "", true, unlessGone(err)
+		}
+	}
+	return "", false, nil
+}
+
+// restores reports whether a rollout's version has brought back the one before the last. Only its contents show that of a hidden rollout.
+func (o *origins) restores(ctx context.Context, object string, version Receipt, found origin, s *sweep) (bool, error) {
+	switch {
+	case version.Head.Version <= 2:
+		return false, nil
+	case !found.hidden:
+		return found.isRevert(), nil
+	}
+	earlier, err := o.readIfKept(ctx, object, version.Head.Version-2, s)
+	return earlier.Head.Version > 0 && version.Matches(earlier.Contents), unlessGone(err)
+}
+
+func (o origin) isRevert() bool { return o.reverts != proof.ID{} || o.unplanned }
 
 // countIfReverted counts an object if a revert has made the version after the rollout's.
 // A rollout keeps its receipts after a revert, so this is how a later run knows that the object no longer has the change.

@@ -13,7 +13,7 @@ type Phase string
 
 // The first of these that holds counts.
 const (
-	// PhaseReverted means that one revert has undone it everywhere.
+	// PhaseReverted means that one revert has undone it everywhere, and that nobody has reverted that.
 	PhaseReverted Phase = "reverted"
 	PhaseAborted  Phase = "aborted"
 	// PhaseFinished means that one run has taken every object to its verdict, and passed every wave.
@@ -31,6 +31,16 @@ const (
 func (f Fleet) markPhase(ctx context.Context, p *plan, phase Phase) {
 	if f.IdleTimeout = tidyPatience; p.name != "" && f.Identity.CanWrite(p.name) {
 		_ = f.setMark(ctx, p.name+string(phase), p.id)
+	}
+}
+
+// restoredMark is set on a rollout whose revert is being reverted in turn. It ends PhaseReverted.
+const restoredMark Phase = "restored"
+
+// markRestored comes before a revert's commits. Those bring back every second rollout of the chain that it undoes.
+func (r *revert) markRestored(ctx context.Context) {
+	for undone := r.undone.plan; !r.plan.aborted && undone != nil && undone.undoes != nil; undone = undone.undoes.undoes {
+		r.markPhase(ctx, undone.undoes, restoredMark)
 	}
 }
 
@@ -69,10 +79,13 @@ func (f Fleet) phaseOf(ctx context.Context, p *plan, names planNames) (Phase, er
 	if err != nil {
 		return PhaseUnknown, err
 	} else if aborted {
-		if reverted, err := f.hasMark(ctx, p.name+string(PhaseReverted), p.id); reverted || err != nil {
-			return PhaseReverted, err
+		if reverted, err := f.hasMark(ctx, p.name+string(PhaseReverted), p.id); !reverted {
+			return PhaseAborted, err
 		}
-		return PhaseAborted, nil
+		if restored, err := f.hasMark(ctx, p.name+string(restoredMark), p.id); restored || err != nil {
+			return PhaseAborted, err
+		}
+		return PhaseReverted, nil
 	}
 	finished, err := f.ask(ctx, f.Client.Lookup, p.name+string(PhaseFinished), p.id)
 	if err != nil {

@@ -65,6 +65,8 @@ type entry struct {
 	Author string `json:"author,omitzero"`
 	// Doubtful means that a salvage may have lost a version after Start, so that a revert has nothing to put back.
 	Doubtful bool `json:"doubtful,omitzero"`
+	// Unfinished is the rollout in waves that made an unchanged head, if that had not finished when this plan was made.
+	Unfinished proof.ID `json:"unfinished,omitzero"`
 	// Ring is by the labels at the time of the plan.
 	Ring uint8 `json:"ring,omitzero"`
 }

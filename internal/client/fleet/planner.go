@@ -248,19 +248,27 @@ func (p planner) addDigest(ctx context.Context, e *entry, s *sweep) error {
 		return nil
 	case err != nil:
 		return err
-	case head.Matches(contents):
-		if p.SkipUnchanged && !head.BeforeLoss && head.ID != p.ID {
-			e.Skip = skipUnchanged
+	}
+	matches := head.Matches(contents)
+	if matches && (!p.SkipUnchanged || head.BeforeLoss || head.ID == p.ID) || !matches && p.Overwrite {
+		return nil
+	}
+	author, isHotfix, err := p.origins.findHotfix(ctx, e.Object, head, s)
+	switch {
+	case err != nil:
+		return err
+	case isHotfix && !matches:
+		e.Skip, e.Author = skipHotfix, author
+	case isHotfix: // It has been copied to its file. The commit records that, so that the file's next change may replace it.
+	case matches:
+		maker, err := p.origins.of(ctx, head.ID)
+		if maker.unfinished {
+			e.Unfinished = head.ID
 		}
-		return nil
-	case p.Overwrite || head.Author == p.Identity.Name || head.Deletes():
-		return nil
+		e.Skip = skipUnchanged
+		return err
 	}
-	planned, err := p.origins.isRollout(ctx, head.ID)
-	if !planned {
-		e.Skip, e.Author = skipHotfix, head.Author
-	}
-	return err
+	return nil
 }
 
 // DefaultPrefix is the prefix of a rollout that names none: the top directory of its objects' names, if they share one,

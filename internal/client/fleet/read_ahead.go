@@ -76,7 +76,7 @@ func (a *readAhead) readOnceReported() {
 		}
 	}
 	for few := len(sample) / 8; ; {
-		if sample = a.unchanged(a.ctx, sample, 0); len(sample) <= few {
+		if sample = a.unreported(a.ctx, sample, 0); len(sample) <= few {
 			break
 		} else if a.pause(a.ctx, minPoll) != nil {
 			return
@@ -102,8 +102,8 @@ func (t *tally) readHead(ctx context.Context, s *source, sweep *sweep) (interpre
 	return t.interpret(ctx, *s, report, sweep)
 }
 
-// unchanged returns those of the reports that are not found to have a later version than the listed one. A patience of 0 has no limit.
-func (f Fleet) unchanged(ctx context.Context, reports []source, patience time.Duration) (same []source) {
+// unreported returns those of the reports that are not found to have a later version than the listed one. A patience of 0 has no limit.
+func (f Fleet) unreported(ctx context.Context, reports []source, patience time.Duration) (same []source) {
 	changed, sweep := make([]bool, len(reports)), f.contentsSweep(nil)
 	sweep.idleTimeout = patience
 	_ = sweep.run(ctx, len(reports), func(ctx context.Context, i int) error {
@@ -135,7 +135,7 @@ func (w *waves) pauseForReports(ctx context.Context, counted bool) error {
 		if err := w.pause(ctx, minPoll); err != nil {
 			return err
 		}
-		owing = w.unchanged(ctx, owing, max(minPoll, end-w.Runtime.Elapsed()))
+		owing = w.unreported(ctx, owing, max(minPoll, end-w.Runtime.Elapsed()))
 	}
 	return nil
 }
@@ -144,7 +144,7 @@ func (w *waves) pauseForReports(ctx context.Context, counted bool) error {
 func (w *waves) lastOwing() (owing []source) {
 	for i := len(w.committed); i > 0 && len(owing) < sampleSize; i-- {
 		for s := range w.tally.sourcesOf(w.listed, w.committed[i-1:i]) {
-			if weight, _, _ := weigh(s.said(), s.absence, s.contact); s.absence == inTouch && (weight == noAgent || weight == agentAwaited) {
+			if weight, _, _ := s.weigh(); s.absence == inTouch && (weight == noAgent || weight == agentAwaited) {
 				owing = append(owing, s)
 			}
 		}

@@ -37,6 +37,8 @@ type revert struct {
 
 	// These say whether any object has been left without a verdict, and whether any may still hold the change.
 	undecided, leftChange bool
+	// putBacks has the objects that hold their earlier contents again, by this revert or not.
+	putBacks []putBack
 }
 
 // step is the version that is to be undone on one object, and that object's head when the rollout was aborted.
@@ -86,8 +88,12 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := r.markUnplanned(ctx); err != nil {
 		return Report{}, err
 	}
+	r.markRestored(ctx)
 	if err := r.revertAll(ctx, rate, &report); err != nil {
 		return report, err
+	}
+	if err := r.checkAppliances(ctx, &report); err != nil {
+		return report, fmt.Errorf("reading the reports: %w", err)
 	}
 	err = r.store(ctx) // There may be room for the plan by now.
 	r.markPhases(ctx)
@@ -195,6 +201,9 @@ func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) er
 			report.Others = append(report.Others, s.Object)
 			return
 		}
+		if s.head > 0 && !s.MayHoldChange && (s.State == Reverted || s.State == Moved) {
+			r.putBacks = append(r.putBacks, putBack{s.Object, s.before + 1, s.head})
+		}
 		r.undecided = r.undecided || s.State == Unknown
 		r.leftChange = r.leftChange || s.MayHoldChange || !slices.Contains([]State{Reverted, Moved, outside}, s.State)
 		collect(s)
@@ -254,6 +263,9 @@ func (r *revert) judgeMoved(ctx context.Context, statuses []Status) error {
 		}
 		before, err := r.readIfKept(ctx, moved[i].Object, moved[i].before, s)
 		moved[i].MayHoldChange = !head.Deletes() && (before.Head.Version == 0 || !head.Matches(before.Contents))
+		if !head.Deletes() {
+			moved[i].head = head.Head.Version
+		}
 		return fatal(err)
 	})
 }
@@ -345,8 +357,10 @@ func revertStatus(object string, at step, obstacle State, a Answer, err error) S
 		return Status{Object: object, State: TooOld}
 	case cause != nil:
 		return Status{Object: object, State: Unknown, Cause: cause}
+	case a.State == Committed && a.Version == at.version+1 && at.head > a.Version: // An earlier run's receipt says nothing of a later head.
+		return movedOn(object, at.version-1)
 	case a.State == Committed && a.Version == at.version+1 && at.version > 1:
-		return Status{Object: object, State: Reverted, Version: a.Version}
+		return Status{Object: object, State: Reverted, Version: a.Version, before: at.version - 1, head: a.Version}
 	case a.State != Closed:
 		return Status{Object: object, State: Reused}
 	case max(a.Version, at.head) > at.version:

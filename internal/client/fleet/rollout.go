@@ -22,6 +22,7 @@ type run struct {
 	Fleet
 	Rollout
 	plan    *plan
+	log     *waveLog
 	chooser *chooser
 	rings   rings
 	aborts  *abortWatch
@@ -64,6 +65,9 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	} else if err != nil {
 		return r.unsent(), err
 	}
+	if err := r.adoptTerms(ctx); err != nil {
+		return r.unsent(), err
+	}
 	r.begin()
 	if err := r.askFirst(ctx); err != nil {
 		return r.counts, err
@@ -78,7 +82,6 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	}
 	var stopped error
 	switch {
-	case r.counts.Objects == 0:
 	case r.DryRun || r.PlanOnly:
 		if err := r.compareAll(ctx); err != nil {
 			return r.counts, err
@@ -87,6 +90,12 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 		stopped = r.commitInWaves(ctx)
 	default:
 		stopped = r.commitNext(ctx, r.left)
+	}
+	if stopped == nil && !r.DryRun && !r.PlanOnly && r.counts.Unknown == 0 {
+		stopped = r.recheckUnchanged(ctx)
+		if stopped != nil {
+			r.counts.Stopped = StopUnfinished
+		}
 	}
 	if stopped == nil && r.sent && r.counts.Closed > r.counts.Moved+r.counts.Hotfixes {
 		_ = r.aborts.look(ctx) // This only explains the closures, so an error changes nothing.
@@ -155,15 +164,11 @@ func (r *run) refuse(d difference) Counts {
 	return counts
 }
 
-// begin follows the choice of the targets. A run without waves or a time to watch them takes the plan's.
+// begin follows the choice of the targets.
 func (r *run) begin() {
-	if len(r.Waves) == 0 {
-		r.Waves, r.MaxFailed, r.MaxSilent = r.plan.Waves, r.plan.MaxFailed, r.plan.MaxSilent
-	}
 	c := &r.counts
 	c.Unknown, c.Unsent, c.Waves, c.MaxFailed, c.MaxSilent = c.Objects, c.Objects, len(r.Waves), r.MaxFailed, r.MaxSilent
-	r.Watch = cmp.Or(r.Watch, r.plan.Watch)
-	c.Aborted, c.Watch = r.plan.aborted, r.Watch
+	c.Aborted, c.Watch, c.Timeout = r.plan.aborted, r.Watch, r.Timeout
 	r.aborts = r.newAbortWatch(r.plan)
 	r.reported, r.left = make([]bool, c.Objects), c.Objects
 	r.findRings()
@@ -262,6 +267,10 @@ func (r *run) close(ctx context.Context, t target) (Answer, error) {
 	return r.Client.Check(ctx, t.Object, r.ID, contents, true)
 }
 
+func (r *run) closeTarget(ctx context.Context, t target, done func(Answer, error)) {
+	done(r.close(ctx, t))
+}
+
 // closeAsMoved sends the planned commit to a target whose head is past the plan's, so that the closure gives that reason.
 func (r *run) closeAsMoved(ctx context.Context, t target, contents []byte) (answer Answer, err error) {
 	answered := r.Runtime.NewSignal()
@@ -320,7 +329,7 @@ func (r *run) commitBatch(ctx context.Context, batch []target) error {
 				committing = append(committing, t)
 			}
 		}
-		err := r.decideAll(ctx, r.sweep(maxCalls, r.progress), closing, func(ctx context.Context, t target, done func(Answer, error)) { done(r.close(ctx, t)) })
+		err := r.decideAll(ctx, r.sweep(maxCalls, r.progress), closing, r.closeTarget)
 		if err != nil {
 			return err
 		}
@@ -396,7 +405,7 @@ func (r *run) report(t target, a Answer, sent bool) {
 			c.Earlier++
 		}
 		if len(r.Waves) > 0 {
-			r.committed = append(r.committed, commit{t.Object, a.Version, shortHash(a.Hash[:])})
+			r.committed = append(r.committed, commit{object: t.Object, version: a.Version, hash: shortHash(a.Hash[:])})
 		}
 	case Closed:
 		c.Closed++

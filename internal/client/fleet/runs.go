@@ -22,6 +22,8 @@ type Terms struct {
 	MaxFailed int           `json:"max_failed,omitzero"`
 	MaxSilent *int          `json:"max_silent,omitzero"`
 	Watch     time.Duration `json:"watch_ns,omitzero"`
+	// Timeout is how long a wave waits for the silent. It is 0 if that has no end, and in the records of release 0.6.
+	Timeout time.Duration `json:"timeout_ns,omitzero"`
 }
 
 func (t Terms) check() error {
@@ -55,7 +57,81 @@ func (t Terms) String() string {
 	if t.Watch > 0 {
 		text += fmt.Sprint(" --watch ", t.Watch)
 	}
+	if t.Timeout > 0 {
+		text += fmt.Sprint(" --timeout ", t.Timeout)
+	}
 	return text
+}
+
+var errNeedsWaves = errors.New("an earlier run of this rollout went in waves, so this one must too, or it could pass appliances that have failed: " +
+	"a single wave of 100% takes all the rest, within the limit on failures")
+
+var errMayNeedWaves = errors.New("a shard is halted or has had a loss, so it is not known whether an earlier run of this rollout went in waves, and stopped: " +
+	"a single wave of 100% takes all the rest, within the limit on failures")
+
+// adoptTerms gives a run the recorded terms, wherever it has none of its own. It waits at least as long for the silent as those say.
+// They are the plan's, or else those of the first run that gave any.
+func (r *run) adoptTerms(ctx context.Context) error {
+	r.log = r.newWaveLog(r.plan)
+	recorded := r.plan.Terms
+	if len(recorded.Waves) == 0 && !r.plan.isNew && !r.plan.aborted {
+		if err := r.log.readOn(ctx); err != nil {
+			return err
+		}
+		recorded = r.log.terms
+	}
+	if len(r.Waves) == 0 {
+		r.Waves, r.MaxFailed, r.MaxSilent = recorded.Waves, recorded.MaxFailed, recorded.MaxSilent
+	}
+	r.Watch = cmp.Or(r.Watch, recorded.Watch)
+	if r.Timeout > 0 {
+		r.Timeout = max(r.Timeout, recorded.Timeout)
+	}
+	return nil
+}
+
+// markWaves tells later runs that they need waves. Any profile that may run a part of the plan can set the mark.
+func (r *run) markWaves(ctx context.Context) error {
+	if len(r.plan.Waves) > 0 {
+		return nil
+	}
+	return r.setMark(ctx, r.plan.name+proof.WavesMark, r.ID)
+}
+
+// recordTerms stores what the plan and the earlier runs have left open. The waves of a run of some objects are measured by those,
+// and say nothing of the rest, so such a run stores only its time-out.
+func (r *run) recordTerms(ctx context.Context) error {
+	if len(r.plan.Waves) > 0 {
+		return nil
+	}
+	terms := Terms{Timeout: r.Timeout}
+	if r.All {
+		terms = r.terms()
+	}
+	return r.log.add(ctx, func() (waveRecord, error) {
+		if known := r.log.terms; len(known.Waves) > 0 || !r.All && (known.Timeout > 0 || terms.Timeout == 0) {
+			return waveRecord{}, nil
+		}
+		return waveRecord{Terms: &terms}, nil
+	})
+}
+
+// checkWavesKept refuses a run without waves after one whose waves are not recorded. Such a run would pass the gate by,
+// or call a stopped rollout finished.
+func (r *run) checkWavesKept(ctx context.Context) error {
+	if len(r.Waves) > 0 || r.plan.name == "" || r.plan.isNew || r.plan.aborted {
+		return nil
+	}
+	a, err := r.ask(ctx, r.Client.Lookup, r.plan.name+proof.WavesMark, r.ID)
+	switch {
+	case a.State == Closed:
+		return errNeedsWaves
+	case fatal(err) != nil:
+		return err
+	case err != nil && (r.left > 0 || r.counts.Unknown == 0): // Any other run neither commits nor succeeds.
+		return errMayNeedWaves
+	}
+	return nil
 }
 
 // runRecord is the contents of a run's record.

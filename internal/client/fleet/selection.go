@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
@@ -144,13 +145,20 @@ func (s ringSet) with(ring uint8) ringSet { return s | 1<<ring }
 // before returns those of the rings that come before one.
 func (s ringSet) before(ring uint8) ringSet { return s & (1<<ring - 1) }
 
+// first returns the set of only the first of the rings.
+func (s ringSet) first() ringSet { return s & -s }
+
+// last returns the last of the rings, or 0 if there is none.
+func (s ringSet) last() uint8 { return uint8(max(bits.Len32(uint32(s))-1, 0)) }
+
 // rings is what a run knows of its plan's rings. The zero value is for a run whose waves have no selector, which takes all as one ring.
 type rings struct {
 	last uint8
 	// of has the ring of each object of the plan that is not in the last.
 	of map[nameKey]uint8
-	// planned has those with an object that was to change.
-	planned ringSet
+	// planned has those that need a commit, and unchanged those before the last in which some object held its contents already.
+	// Both go by the stored plan, so every run agrees.
+	planned, unchanged ringSet
 	// sizes counts the run's targets, and left those that have not been reported. The run's lock guards that.
 	sizes, left [maxRings + 1]int
 }
@@ -162,11 +170,23 @@ func (r *run) findRings() {
 	}
 	g := &r.rings
 	g.last, g.of = uint8(len(r.plan.Rings)), map[nameKey]uint8{}
-	for e := range filter(r.entries, entry.getsVerdict) {
-		if g.planned = g.planned.with(g.ofEntry(e)); e.Ring < g.last {
+	var hotfixed ringSet
+	for e := range r.plan.pages.all() {
+		switch ring := g.ofEntry(e); e.Skip {
+		case "":
+			g.planned = g.planned.with(ring)
+		case skipUnchanged:
+			g.unchanged = g.unchanged.with(ring).before(g.last)
+		case skipHotfix:
+			hotfixed = hotfixed.with(ring)
+		default:
+			continue
+		}
+		if e.Ring < g.last {
 			g.of[keyOfName(e.Object)] = e.Ring
 		}
 	}
+	g.planned |= hotfixed &^ g.unchanged // Nothing can try the change in a ring that has only hotfixes.
 	for e := range r.targets {
 		g.sizes[g.ofEntry(e)]++
 	}
@@ -204,13 +224,19 @@ func (g *rings) waveEnds(waves []Wave, objects int) (ends []int) {
 	return ends
 }
 
-// waveSizes is waveEnds for the shares and numbers that reach beyond the rings before them. Any other wave has a negative size.
-func (g *rings) waveSizes(waves []Wave, objects int) []int {
-	sizes := g.waveEnds(waves, objects)
-	for i, w := range waves {
-		if sizes[i] != w.Size(objects) || w.Selector != "" {
-			sizes[i] = -1
+// waveSizes returns the number of objects at which each wave ends, for a run that has come to a ring.
+// It is negative for a selector, and for a share or a number that comes after the ring's own selector.
+func waveSizes(waves []Wave, objects int, ring uint8) (sizes []int) {
+	selected := uint8(0)
+	for _, w := range waves {
+		size := w.Size(objects)
+		if w.Selector != "" {
+			selected++
 		}
+		if w.Selector != "" || selected > ring {
+			size = -1
+		}
+		sizes = append(sizes, size)
 	}
 	sizes[len(sizes)-1] = objects
 	return sizes

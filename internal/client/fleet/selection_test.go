@@ -15,7 +15,7 @@ func TestNoWaveSpansTwoRingsAndNoRingIsSkipped(t *testing.T) {
 		for wave := 1; wave <= 2; wave++ {
 			for ring, in := range waveOfRing {
 				if in == wave {
-					s.add(Status{Report: Applied}, wave, uint8(ring), true)
+					s.add(Status{vouches: true}, wave, uint8(ring), true)
 				}
 			}
 		}

@@ -35,19 +35,23 @@ type Report struct {
 	Aborted bool
 	// NoPlan means that the rollout has lost its plan, or never had one, so that no new run goes on with it.
 	NoPlan bool
-	// Author, Message, Match, Select, Waves, MaxFailed, MaxSilent, Watch and Overwrite are the plan's. Only Show sets them.
+	// Author, Message, Match, Select, Waves, MaxFailed, MaxSilent, Watch, Timeout and Overwrite are the plan's. Only Show sets them.
 	Author, Message, Match, Select string
 	Waves                          []Wave
 	MaxFailed                      int
 	MaxSilent                      *int
-	Watch                          time.Duration
+	Watch, Timeout                 time.Duration
 	Overwrite                      bool
 	// Hotfixes are the objects that the plan leaves alone for that reason, in order. They are not among Objects. Only Show sets them.
 	Hotfixes []Hotfix
+	// Unchanged are the objects that held their contents already, and whose appliances hold a rollout in waves up. Only Show sets them.
+	Unchanged []Status
 	// Runs are what the rollout's runs went by, oldest first. Show sets them once any object has committed.
 	Runs []Run
 	// Unstored means that a revert has worked without a plan of its own, which the cluster could not take.
 	Unstored bool
+	// Unrecovered are the objects that a revert has put back, though an appliance may go on running the change.
+	Unrecovered []Status
 	// Others are the objects that a revert leaves out, since the ID has committed other contents there than the rollout's.
 	Others []string
 }
@@ -180,7 +184,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	}
 	report := Report{
 		Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil,
-		Message: p.Message, Match: p.Match, Select: p.Select, Waves: p.Waves, MaxFailed: p.MaxFailed, MaxSilent: p.MaxSilent, Watch: p.Watch, Overwrite: p.Overwrite,
+		Message: p.Message, Match: p.Match, Select: p.Select, Waves: p.Waves, MaxFailed: p.MaxFailed, MaxSilent: p.MaxSilent, Watch: p.Watch, Timeout: p.Timeout, Overwrite: p.Overwrite,
 	}
 	for e := range p.pages.all() {
 		if e.Skip == skipHotfix && p.undoes == nil && strings.HasPrefix(e.Object, p.under) {
@@ -192,38 +196,15 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 			return Report{}, err
 		}
 	}
-	var listed reportIndex
-	log, hasListed := f.newWaveLog(p.plan), false
+	v := &view{tally: f.newTally(f.newWaveLog(p.plan)), Query: q, part: p}
 	var held []Status // These wait for their reports, and for a sign that a rollout without a record has begun.
 	var unread error
 	each, asked, began := q.collect(&report), 0, p.old == nil || len(p.old.records) > 0
 	release := func() {
-		var commits []commit
-		for _, s := range held {
-			if s.State == Committed {
-				commits = append(commits, s.commit())
-			}
-		}
-		if !hasListed && len(commits) > 0 {
-			listed, report.Runs, unread = f.listReportsAndRuns(ctx, p)
-			hasListed = true
-		}
-		if hasListed && unread == nil {
-			unread = log.readOn(ctx)
-		}
-		t := f.newTally(log)
 		if unread == nil {
-			unread = t.readChanged(ctx, listed, commits, q.ticker("reading reports", len(commits)))
-		}
-		if unread == nil {
-			_, unread = t.checkContacts(ctx, listed, commits, true)
+			unread = v.addReports(ctx, held)
 		}
 		for i := 0; i < len(held) && unread == nil; i++ {
-			if held[i].State == Committed {
-				uncompared := held[i].uncompared
-				held[i] = t.statusOf(listed, held[i].commit())
-				held[i].uncompared = uncompared
-			}
 			each(held[i])
 		}
 		held = held[:0]
@@ -243,24 +224,114 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 		}
 		return report, err
 	}
-	if release(); unread != nil {
+	release()
+	if unread == nil {
+		report.Unchanged, unread = v.findUnchanged(ctx)
+	}
+	report.Runs = v.runs
+	if unread != nil {
 		return report, fmt.Errorf("reading the reports: %w", unread)
 	}
 	return report, nil
 }
 
-func (f Fleet) listReportsAndRuns(ctx context.Context, p *part) (reportIndex, []Run, error) {
+// view judges a rollout's appliances as its gate does, and records nothing.
+type view struct {
+	*tally
+	Query
+	part *part
+
+	// These are set by the one listing. Until then, unchanged is nil.
+	listed    reportIndex
+	runs      []Run
+	unchanged *unchanged
+}
+
+// addReports fills in what the appliances have made of the committed ones among some objects.
+func (v *view) addReports(ctx context.Context, statuses []Status) error {
+	var commits []commit
+	for _, s := range statuses {
+		if s.State == Committed {
+			commits = append(commits, s.commit())
+		}
+	}
+	if len(commits) == 0 {
+		return nil
+	}
+	if err := v.listOnce(ctx); err != nil {
+		return err
+	}
+	if err := v.count(ctx, commits); err != nil {
+		return err
+	}
+	for i, s := range statuses {
+		if s.State == Committed {
+			statuses[i] = v.statusOf(v.listed, s.commit())
+			statuses[i].uncompared = s.uncompared
+		}
+	}
+	return nil
+}
+
+// findUnchanged returns the unchanged objects that hold the rollout up. None does unless a run has gone in waves.
+func (v *view) findUnchanged(ctx context.Context) (found []Status, _ error) {
+	if !v.part.Change.PerObject {
+		return nil, nil
+	}
+	if err := v.log.readOn(ctx); err != nil || v.log.next == 0 && len(v.part.Waves) == 0 {
+		return nil, err
+	}
+	if err := v.listOnce(ctx); err != nil {
+		return nil, err
+	}
+	if err := v.count(ctx, v.unchanged.current); err != nil {
+		return nil, err
+	}
+	for _, c := range v.unchanged.current {
+		if s := v.statusOf(v.listed, c); s.needsAttention() {
+			found = append(found, s)
+		}
+	}
+	return found, nil
+}
+
+func (v *view) count(ctx context.Context, commits []commit) error {
+	if err := v.log.readOn(ctx); err != nil {
+		return err
+	}
+	if err := v.readChanged(ctx, v.listed, commits, v.ticker("reading reports", len(commits))); err != nil {
+		return err
+	}
+	back, err := v.checkContacts(ctx, v.listed, commits, true)
+	v.log.apply(waveRecord{Agents: back})
+	return err
+}
+
+func (v *view) listOnce(ctx context.Context) error {
+	if v.unchanged != nil {
+		return nil
+	}
+	unchanged, err := v.loadUnchanged(ctx, v.part.plan, v.part.under)
+	if err != nil {
+		return err
+	}
 	var records []string
-	listed, err := f.listReports(ctx, reportIndex{}, func(Head) {}, func(hidden Head) {
-		if _, id, ok := proof.CutRunRecord(hidden.Object); ok && id == p.id {
+	v.listed, err = v.listReports(ctx, reportIndex{}, func(head Head) {
+		if head.Deleted {
+			v.moved[head.Object] = head
+		}
+		unchanged.note(head)
+	}, func(hidden Head) {
+		if _, id, ok := proof.CutRunRecord(hidden.Object); ok && id == v.part.id {
 			records = append(records, hidden.Object)
 		}
 	})
 	if err != nil {
-		return listed, nil, err
+		return err
 	}
-	runs, err := f.readRuns(ctx, p, records)
-	return listed, runs, err
+	v.unchanged = unchanged
+	v.runs, err = v.readRuns(ctx, v.part, records)
+	return err
 }
 
 // author returns the name that stored a plan, as the cluster attests it.

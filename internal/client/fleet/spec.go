@@ -29,7 +29,7 @@ type Rollout struct {
 	Waves                          []Wave
 	MaxFailed                      int
 	MaxSilent                      *int
-	Watch                          time.Duration
+	Watch, Timeout                 time.Duration
 	IncludeReports, IncludeDeleted bool
 	OnlyExisting, SkipUnchanged    bool
 	Overwrite                      bool
@@ -55,12 +55,16 @@ type Counts struct {
 	Applied, Failed, Silent                                             int
 	Off, Held, Scheduled, RolledBack                                    int
 	Waiting, Watching                                                   bool
-	Watch, Watched                                                      time.Duration
+	Watch, Watched, Timeout                                             time.Duration
 	Stopped                                                             Stop
 }
 
 func (r Rollout) terms() Terms {
-	return Terms{Waves: r.Waves, MaxFailed: r.MaxFailed, MaxSilent: r.MaxSilent, Watch: r.Watch}
+	t := Terms{Waves: r.Waves, MaxFailed: r.MaxFailed, MaxSilent: r.MaxSilent, Watch: r.Watch}
+	if len(t.Waves) > 0 {
+		t.Timeout = r.Timeout
+	}
+	return t
 }
 
 func (r Rollout) check() error {

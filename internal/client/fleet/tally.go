@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
+	"strings"
 	"time"
 	"unique"
 
@@ -30,7 +32,48 @@ const (
 	Unreadable Silence = "unreadable"
 	// ForeignReport means that its report was written by another name than the one that owns it.
 	ForeignReport Silence = "foreign_report"
+	// Superseded means that no report on the version is to come, since its agent has gone on to a later one, or its object is deleted.
+	Superseded Silence = "superseded"
 )
+
+// ReportCounts divide appliances by what has become of a version there. An object without an agent counts as one that is silent.
+type ReportCounts struct {
+	Applied int `json:"applied"`
+	Failed  int `json:"failed"`
+	// RolledBack is those of Failed that have gone back to their last good version.
+	RolledBack int `json:"rolled_back"`
+	Silent     int `json:"silent"`
+	Off        int `json:"off"`
+	Held       int `json:"held"`
+	Scheduled  int `json:"scheduled"`
+}
+
+// Plus returns the sum of both.
+func (n ReportCounts) Plus(m ReportCounts) ReportCounts {
+	return ReportCounts{
+		n.Applied + m.Applied, n.Failed + m.Failed, n.RolledBack + m.RolledBack, n.Silent + m.Silent, n.Off + m.Off, n.Held + m.Held, n.Scheduled + m.Scheduled,
+	}
+}
+
+func (n *ReportCounts) add(report State, rolledBack bool) {
+	switch report {
+	case Applied:
+		n.Applied++
+	case Failed:
+		n.Failed++
+	case Off:
+		n.Off++
+	case Held:
+		n.Held++
+	case Scheduled:
+		n.Scheduled++
+	default:
+		n.Silent++
+	}
+	if rolledBack {
+		n.RolledBack++
+	}
+}
 
 // contactState is what the nodes have last said of an agent.
 type contactState uint8
@@ -54,16 +97,27 @@ type tally struct {
 	Fleet
 	log      *waveLog
 	contacts map[nameKey]contactState // These are keyed by the marker.
+	// moved has the heads of the objects that have gone on from their commits, as of the last listing.
+	moved map[string]Head
 }
 
-// commit is a version that the rollout has made.
+// commit is a version with the rollout's contents. The rollout has made it, unless its stake says otherwise.
 type commit struct {
 	object  string
 	version proof.Version
 	hash    shortHash
+	stake   stake
+	maker   *waveLog // This has the records of the rollout that made an inherited version.
 }
 
-func (s Status) commit() commit { return commit{s.Object, s.Version, shortHash(s.hash[:])} }
+// searchCommits needs them sorted.
+func searchCommits(commits []commit, object string) (place int, found bool) {
+	return slices.BinarySearchFunc(commits, object, func(c commit, name string) int { return strings.Compare(c.object, name) })
+}
+
+func (s Status) commit() commit {
+	return commit{object: s.Object, version: s.Version, hash: shortHash(s.hash[:])}
+}
 
 // reportOn is a report object, and a configuration that it is about. So it stands for one agent.
 type reportOn struct{ report, object string }
@@ -104,7 +158,7 @@ type source struct {
 	about   *commit
 }
 
-// weight orders what the agents of one object can have made of a version. The highest decides.
+// weight orders what an agent can have made of a version, from the best to the worst.
 type weight uint8
 
 const (
@@ -118,7 +172,9 @@ const (
 	agentFailed
 )
 
-func (f Fleet) newTally(log *waveLog) *tally { return &tally{Fleet: f, log: log} }
+func (f Fleet) newTally(log *waveLog) *tally {
+	return &tally{Fleet: f, log: log, moved: map[string]Head{}}
+}
 
 // said returns the last reading of a source, or the zero one.
 func (s source) said() reading {
@@ -161,19 +217,63 @@ func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []c
 	return nil
 }
 
-// statusOf returns what the last readings say of a commit.
+// statusOf returns what the last readings say of a commit. The gate and Show both go by it.
 func (t *tally) statusOf(listed reportIndex, c commit) Status {
-	status := Status{Object: c.object, State: Committed, Version: c.version, Report: Silent}
-	for s := range t.sourcesOf(listed, []commit{c}) {
-		said := s.said()
-		status.trial = max(status.trial, said.trial)
-		if weight, report, silence := weigh(said, s.absence, s.contact); weight > status.weight {
-			status.weight, status.Report, status.Silence = weight, report, silence
+	status, worst := Status{Object: c.object, State: Committed, Version: c.version, Report: Silent}, noAgent
+	if c.stake != ownCommit {
+		status.State = Unchanged
+	}
+	head, moved := t.moved[c.object]
+	count := func(s source, said reading, weight weight, report State, silence Silence) {
+		if head.Deleted && (weight == agentAwaited || weight == agentScheduled) {
+			weight, report, silence = agentPassed, Silent, Superseded
+		}
+		status.Appliances.add(report, said.rolledBack)
+		if weight == agentAwaited {
+			status.awaited++
+			status.trial = max(status.trial, said.trial)
+		}
+		status.vouches = status.vouches || weight == agentApplied && !moved
+		if weight > worst {
+			worst, status.Report, status.Silence = weight, report, silence
 			status.ReportObject, status.ReportAuthor = s.report, said.author
 			status.Error, status.RolledBack = said.failure, said.rolledBack
 		}
 	}
+	for s := range t.sourcesOf(listed, []commit{c}) {
+		if weight, report, silence := s.weigh(); weight != noAgent {
+			count(s, s.said(), weight, report, silence)
+		}
+	}
+	if worst == noAgent && c.stake == ownCommit {
+		count(source{}, reading{}, agentAwaited, Silent, "")
+	}
 	return status
+}
+
+// weigh tells what the agent has made of the version, as far as that counts for the rollout's stake in the object.
+func (s source) weigh() (weight, State, Silence) {
+	said := s.said()
+	weight, report, silence := weigh(said, s.absence, s.contact)
+	switch stake := s.about.stake; {
+	case stake == settled && weight != agentFailed && weight != agentApplied:
+		return noAgent, Silent, ""
+	case stake == settledCanary && weight == agentAwaited && s.contact == contactInDoubt && said.status != Confirming:
+		return agentOff, Off, ""
+	case stake == inherited && silence == MaybeOff && s.absence.mayExcuse():
+		// The maker may never finish, so its record must outlast the nodes' memory. Only a return that they have seen ends it.
+		return agentOff, Off, ""
+	}
+	return weight, report, silence
+}
+
+// absenceOf returns what is recorded of an agent: by this rollout, or else by the one that made an inherited version.
+func (t *tally) absenceOf(agent nameKey, c *commit) absentee {
+	absent, recorded := t.log.absences[agent]
+	if !recorded && c.maker != nil {
+		return c.maker.absences[agent]
+	}
+	return absent
 }
 
 // weigh tells what one agent has made of the version. Its own report stands over the record that it was off.
@@ -204,7 +304,7 @@ func weigh(said reading, absent absence, contact contactState) (weight, State, S
 	case said.status == Applied:
 		return agentApplied, Applied, ""
 	case said.passed:
-		return agentPassed, Silent, ""
+		return agentPassed, Silent, Superseded
 	case !said.lagging:
 		return noAgent, Silent, ""
 	case contact == contactStillOff && said.namesWatches: // Any other agent can get a version unseen.
@@ -222,7 +322,7 @@ func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source]
 			reports := listed.on(c.object)
 			for j, r := range reports {
 				agent, key := reportOn{r.name, c.object}, r.key()
-				absent := t.log.absences[key].Absence
+				absent := t.absenceOf(key, &commits[i]).Absence
 				if !yield(source{agent, r.reportHeads, &reports[j], absent, t.contacts[key], &commits[i]}) {
 					return
 				}

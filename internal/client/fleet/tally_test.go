@@ -33,7 +33,7 @@ func (s *oneSite) ReadAuthored(ctx context.Context, object string, version proof
 
 func (s *oneSite) count(t *testing.T) State {
 	f, hash := Fleet{Client: s, Runtime: host.Real}, sha256.Sum256([]byte("site"))
-	tally, c := f.newTally(f.newWaveLog(new(plan))), commit{"site", 2, shortHash(hash[:])}
+	tally, c := f.newTally(f.newWaveLog(new(plan))), commit{object: "site", version: 2, hash: shortHash(hash[:])}
 	s.listed = must.Get(f.listReports(t.Context(), s.listed, func(Head) {}, nil))
 	must.Do(tally.readChanged(t.Context(), s.listed, []commit{c}, nil))
 	return tally.statusOf(s.listed, c).Report

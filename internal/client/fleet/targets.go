@@ -38,7 +38,8 @@ func (r *run) compareHeader() error {
 		return differs("it has other contents")
 	case p.Overwrite && !r.Overwrite:
 		return differs("it overwrites hotfixes, which every run must ask for")
-	case r.PlanOnly && len(r.Waves) > 0 && (!slices.EqualFunc(p.Waves, r.Waves, Wave.isLike) || !p.sameLimits(r.terms()) || r.Watch > 0 && p.Watch != r.Watch):
+	case r.PlanOnly && len(r.Waves) > 0 && (!slices.EqualFunc(p.Waves, r.Waves, Wave.isLike) || !p.sameLimits(r.terms()) || r.Watch > 0 && p.Watch != r.Watch ||
+		p.Timeout > 0 && p.Timeout < r.Timeout):
 		if len(p.Waves) == 0 { // A run may bring waves of its own, but nothing would keep these.
 			return differs("it has no waves, and a plan never changes")
 		}
@@ -54,9 +55,7 @@ func (r *run) findChanged(ctx context.Context) error {
 	if !r.plan.Change.PerObject {
 		return nil
 	}
-	named := slices.Sorted(slices.Values(r.Objects))
-	skipped := filter(r.plan.pages.all(), func(e entry) bool { return e.Skip == skipUnchanged && (r.All || contains(named, e.Object)) })
-	for _, batch := range batches(skipped, batchSize) {
+	for _, batch := range batches(r.ownUnchanged(), batchSize) {
 		s := r.contentsSweep(nil)
 		err := s.run(ctx, len(batch), func(ctx context.Context, i int) error {
 			contents, differing := r.plannedContents(batch[i]) // It is for compareContents to refuse such a run.
@@ -77,6 +76,12 @@ func (r *run) findChanged(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// ownUnchanged yields those of the run's objects that count as unchanged.
+func (r *run) ownUnchanged() iter.Seq[entry] {
+	named := slices.Sorted(slices.Values(r.Objects))
+	return filter(r.entries, func(e entry) bool { return e.Skip == skipUnchanged && (r.All || contains(named, e.Object)) })
 }
 
 // entries yields those of the plan, with what findChanged has found.

@@ -18,7 +18,7 @@ func (w *waves) findCommits(ctx context.Context, among iter.Seq[entry]) error {
 	w.sortCommits()
 	j, settled := w.newJudge(w.plan), map[nameKey]bool{}
 	j.isKnown = func(object string, hash proof.Hash) bool {
-		i, found := w.searchCommits(object)
+		i, found := searchCommits(w.committed, object)
 		return found && w.committed[i].hash == shortHash(hash[:])
 	}
 	var found []commit
@@ -47,7 +47,7 @@ func (w *waves) findCommits(ctx context.Context, among iter.Seq[entry]) error {
 // enteredByOthers yields the targets that a run has entered in a wave, and that this one does not know to have committed.
 func (w *waves) enteredByOthers() iter.Seq[entry] {
 	return filter(w.plan.targets(), func(e entry) bool {
-		_, known := w.searchCommits(e.Object)
+		_, known := searchCommits(w.committed, e.Object)
 		return !known && w.log.waveOf[keyOfName(e.Object)] != 0
 	})
 }
@@ -57,9 +57,78 @@ func (w *waves) sortCommits() {
 	w.committed = slices.Compact(w.committed)
 }
 
-// searchCommits needs them sorted.
-func (w *waves) searchCommits(object string) (place int, found bool) {
-	return slices.BinarySearchFunc(w.committed, object, func(c commit, name string) int { return strings.Compare(c.object, name) })
+// judged returns the versions whose appliances the gate counts.
+func (w *waves) judged() []commit {
+	if len(w.unchanged.current) == 0 {
+		return w.committed
+	}
+	return slices.Concat(w.committed, w.unchanged.current)
+}
+
+// listHeads lists the reports, and notes which objects still have the rollout's contents.
+func (w *waves) listHeads(ctx context.Context) (err error) {
+	w.sortCommits()
+	moved := map[string]Head{}
+	listed := &unchanged{planned: w.unchanged.planned}
+	w.listed, err = w.listReports(ctx, w.listed, func(head Head) {
+		i, found := searchCommits(w.committed, head.Object)
+		if found && head.Version > w.committed[i].version {
+			moved[head.Object] = head
+		}
+		listed.note(head)
+	}, nil)
+	if err == nil {
+		w.tally.moved, w.unchanged = moved, listed
+	}
+	return err
+}
+
+// findWithdrawn counts the objects to which a later rollout has given their earlier contents back, as when a pipeline ships
+// a change that undoes this one. That rollout skips the other objects as unchanged, so this one must not go on to them.
+// A revert needs no such rule, since it aborts all that it is meant for.
+func (w *waves) findWithdrawn(ctx context.Context) (int, error) {
+	var unasked []commit
+	for _, c := range w.committed {
+		head, moved := w.tally.moved[c.object]
+		if _, asked := w.withdrawn[head]; moved && !asked && !head.Deleted {
+			unasked = append(unasked, c)
+		}
+	}
+	found, s := make([]bool, len(unasked)), w.contentsSweep(nil)
+	err := s.run(ctx, len(unasked), func(ctx context.Context, i int) (err error) {
+		found[i], err = w.isWithdrawn(ctx, unasked[i], s)
+		return fatal(unlessGone(err))
+	})
+	if err != nil {
+		return 0, err
+	}
+	for i, c := range unasked {
+		w.withdrawn[w.tally.moved[c.object]] = found[i]
+	}
+	n := 0
+	for _, head := range w.tally.moved {
+		if w.withdrawn[head] {
+			n++
+		}
+	}
+	return n, nil
+}
+
+func (w *waves) isWithdrawn(ctx context.Context, c commit, s *sweep) (bool, error) {
+	head, err := w.Client.Receipt(ctx, c.object, w.tally.moved[c.object].Version)
+	if err != nil {
+		return false, err
+	}
+	later, err := w.origins.of(ctx, head.ID)
+	if err != nil || !later.rollout || later.isRevert() {
+		return false, err
+	}
+	before, err := w.readIfKept(ctx, c.object, c.version-1, s)
+	if err != nil || before.Head.Version == 0 || !head.Matches(before.Contents) {
+		return false, err
+	}
+	own, err := w.Client.Receipt(ctx, c.object, c.version)
+	return err == nil && !own.Matches(before.Contents), err
 }
 
 // isNamed reports whether an object is one of the run's own.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -130,7 +131,7 @@ func (w *waves) absencesBefore(ctx context.Context, agents []reportOn, contacts 
 // noteReturns records which absent agents have been back. From then on they owe a report, like any other.
 func (w *waves) noteReturns(ctx context.Context, everyAgent bool) error {
 	return w.log.add(ctx, func() (waveRecord, error) {
-		back, err := w.tally.checkContacts(ctx, w.listed, w.committed, everyAgent)
+		back, err := w.tally.checkContacts(ctx, w.listed, w.judged(), everyAgent)
 		return waveRecord{Agents: back}, err
 	})
 }
@@ -141,16 +142,22 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 	back, contacts := map[nameKey]absentee{}, map[nameKey]contactState{}
 	afterLoss := t.Client.MayHaveLost()
 	var unvouched []source
+	makers := map[nameKey]*waveLog{} // These have recorded the absence of an agent.
 	agents := t.agentsWith(listed, commits, func(s source) bool {
-		status := s.said().status
-		return s.absence != inTouch || status == Held || status == Scheduled || status == Applied && (everyAgent || s.contact == contactShared || s.contact == contactOwing)
+		if s.absence != inTouch && t.log.absences[s.key()].Absence == inTouch {
+			makers[s.key()] = s.about.maker
+		}
+		return s.needsContact(everyAgent)
 	})
 	err := t.eachContact(ctx, agents, func(agent reportOn, c Contact) {
 		key := agent.key()
-		absent := t.log.absences[key]
+		log := cmp.Or(makers[key], t.log)
+		absent := log.absences[key]
 		returned := absent.Absence != inTouch && c.showsReturn(absent)
-		if returned {
+		if returned && log == t.log {
 			back[key] = absentee{}
+		} else if returned {
+			delete(log.absences, key)
 		}
 		for _, r := range listed.on(agent.object) {
 			if afterLoss && r.name == agent.report && r.version > 0 && !c.sharesReport && !c.vouchesFor(r.reportHeads) {
@@ -177,6 +184,18 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 		t.contacts = contacts
 	}
 	return back, err
+}
+
+func (s source) needsContact(everyAgent bool) bool {
+	switch status := s.said().status; {
+	case s.about.stake == settled:
+		return false
+	case s.absence != inTouch, status == Held, status == Scheduled:
+		return true
+	case status == Applied:
+		return everyAgent || s.contact == contactShared || s.contact == contactOwing
+	}
+	return s.about.stake == settledCanary
 }
 
 // doubtAfterLoss counts an agent as owing news if its report of success is from before a loss, which may have taken a later failure.
@@ -215,7 +234,7 @@ func (t *tally) agentsWith(listed reportIndex, commits []commit, condition func(
 // It then records which agents, of any wave, have applied the version or are held, and are not heard from again.
 func (w *waves) watch(ctx context.Context) error {
 	c, end := &w.counts, w.Runtime.Elapsed()+w.Watch
-	c.Watching, w.watched = true, w.standing.last
+	c.Watching, w.watched = true, new(w.standing.last)
 	defer func() { c.Watching, c.Watched = false, 0 }()
 	for left := w.Watch; left > 0; left = end - w.Runtime.Elapsed() {
 		c.Watched = w.Watch - left
@@ -224,7 +243,10 @@ func (w *waves) watch(ctx context.Context) error {
 		}
 	}
 	c.Watched = w.Watch
-	unheard := slices.Collect(w.tally.agentsWith(w.listed, w.committed, func(s source) bool { return s.said().status == Applied || s.said().status == Held }))
+	unheard := slices.Collect(w.tally.agentsWith(w.listed, w.judged(), func(s source) bool {
+		watched := s.about.stake == ownCommit || s.about.isUntried() && w.rings.ofObject(s.object) < w.rings.last
+		return watched && (s.said().status == Applied || s.said().status == Held)
+	}))
 	return w.log.add(ctx, func() (r waveRecord, err error) {
 		unheard, err = w.awaitHeartbeats(ctx, unheard, end)
 		r.Agents = map[nameKey]absentee{}
@@ -240,7 +262,7 @@ func (w *waves) watch(ctx context.Context) error {
 func (w *waves) awaitHeartbeats(ctx context.Context, agents []reportOn, after time.Duration) ([]reportOn, error) {
 	for {
 		unheard := agents[:0]
-		patient, mayCome := w.IdleTimeout == 0 || w.Runtime.Elapsed() < after+w.IdleTimeout, false
+		patient, mayCome := w.Timeout == 0 || w.Runtime.Elapsed() < after+w.Timeout, false
 		err := w.eachContact(ctx, slices.Values(agents), func(agent reportOn, c Contact) {
 			if c.LastContact.IsZero() || c.heard < after {
 				unheard, mayCome = append(unheard, agent), mayCome || c.Presence == Online || c.Presence == Unknown && patient

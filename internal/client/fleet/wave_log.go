@@ -84,6 +84,8 @@ type waveRecord struct {
 	Watched bool `json:"watched,omitzero"`
 	// Stopped means that a run has stopped at the gate. That holds until the next record. No run goes by it.
 	Stopped bool `json:"stopped,omitzero"`
+	// Terms are for the later runs of a plan that has none.
+	Terms *Terms `json:"terms,omitzero"`
 	// Agents has the markers of those whose absence differs from what earlier records say.
 	Agents map[nameKey]absentee `json:"agents,omitzero"`
 }
@@ -99,6 +101,7 @@ type waveLog struct {
 	// open is the first wave that has not passed. All runs add their objects to it.
 	open     int
 	stopped  bool // The last record says so.
+	terms    Terms
 	waveOf   map[nameKey]int32
 	watched  map[int]bool
 	absences map[nameKey]absentee
@@ -150,6 +153,9 @@ func (l *waveLog) pass(ctx context.Context, judged []commit) (passed bool, err e
 
 func (l *waveLog) apply(r waveRecord) {
 	l.open, l.stopped = max(l.open, r.Wave), r.Stopped
+	if r.Terms != nil && r.Terms.check() == nil {
+		l.terms = *r.Terms
+	}
 	for _, object := range r.Objects {
 		l.waveOf[object] = int32(r.Wave)
 	}
@@ -232,8 +238,9 @@ func (l *waveLog) add(ctx context.Context, observe func() (waveRecord, error)) e
 // store creates as many records as one takes. It reports false if another run has taken one of their numbers.
 func (l *waveLog) store(ctx context.Context, r waveRecord) (bool, error) {
 	agents := slices.SortedFunc(maps.Keys(r.Agents), compareKeys)
-	for len(r.Objects)+len(agents) > 0 || r.Watched || r.Wave > l.open || r.Stopped && !l.stopped {
-		part := waveRecord{host.Random(), r.Wave, r.Objects[:min(len(r.Objects), maxKeys)], r.Watched, r.Stopped, map[nameKey]absentee{}}
+	for len(r.Objects)+len(agents) > 0 || r.Watched || r.Terms != nil || r.Wave > l.open || r.Stopped && !l.stopped {
+		part := r
+		part.Nonce, part.Objects, part.Agents = host.Random(), r.Objects[:min(len(r.Objects), maxKeys)], map[nameKey]absentee{}
 		for _, agent := range agents[:min(len(agents), maxKeys)] {
 			part.Agents[agent] = r.Agents[agent]
 		}
@@ -242,7 +249,9 @@ func (l *waveLog) store(ctx context.Context, r waveRecord) (bool, error) {
 			return false, err
 		}
 		l.apply(part)
-		l.next, r.Objects, r.Watched, agents = l.next+1, r.Objects[len(part.Objects):], false, agents[len(part.Agents):]
+		l.next++
+		r.Objects, agents = r.Objects[len(part.Objects):], agents[len(part.Agents):]
+		r.Watched, r.Terms = false, nil
 	}
 	return true, nil
 }

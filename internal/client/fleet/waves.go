@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Where a run stands follows from how many objects have committed. Whether it may go on follows from their reports, and from
@@ -34,60 +32,45 @@ const (
 	StopSilent     Stop = "silent"
 	StopUnproven   Stop = "unproven"
 	StopEmptyWave  Stop = "empty_wave"
+	StopWithdrawn  Stop = "withdrawn"
 	StopUnfinished Stop = "unfinished"
 )
 
 // errStopped is the cause for the objects that a stopped rollout has not reached.
 var errStopped = errors.New("the rollout has stopped before this object")
 
-var errNeedsWaves = errors.New("an earlier run of this rollout went in waves, so this one must too, or it could pass appliances that have failed: " +
-	"a single wave of 100% takes all the rest, within the limit on failures")
-
-var errMayNeedWaves = errors.New("a shard is halted or has had a loss, so it is not known whether an earlier run of this rollout went in waves, and stopped: " +
-	"a single wave of 100% takes all the rest, within the limit on failures")
-
-// checkWavesKept refuses a run without waves after one that brought waves of its own, which the plan lacks.
-func (r *run) checkWavesKept(ctx context.Context) error {
-	if len(r.Waves) > 0 || r.plan.name == "" || r.plan.isNew || r.plan.aborted || r.left == 0 {
-		return nil
-	}
-	a, err := r.ask(ctx, r.Client.Lookup, r.plan.name+proof.WavesMark, r.ID)
-	if a.State == Closed {
-		return errNeedsWaves
-	} else if err != nil && fatal(err) == nil {
-		return errMayNeedWaves
-	}
-	return err
-}
-
 // waves is a run that commits in waves.
 type waves struct {
 	*run
-	log   *waveLog
 	tally *tally
 	named []string // This is Objects, sorted.
-	sizes []int    // These are as in the gate, with one for each wave. It is negative if the wave ends only with its ring.
+	// objects is how many of the run's objects were to commit. Shares are of that.
+	objects int
 	// ring is the one to which the run adds objects.
 	ring uint8
 	// entered is the last wave to which this run has added objects.
 	entered int
 	// watched is the last wave as it was when this run began to watch it. A wave that has grown since must be watched again.
-	watched waveStanding
+	watched *waveStanding
 	// unjudged has the objects whose shards can't tell whether the ID has committed there, as after a loss.
 	unjudged map[nameKey]bool
 
+	// withdrawn says of some later heads whether they take the change back.
+	withdrawn map[Head]bool
+
 	// These are as of the last count.
 	listed    reportIndex
-	deleted   map[string]bool
+	unchanged *unchanged
 	standing  standing
 	countTook time.Duration
 	pollTook  time.Duration // This is the part of countTook that a count takes even if no report has changed.
 }
 
 func (r *run) commitInWaves(ctx context.Context) error {
-	log := r.newWaveLog(r.plan)
-	w := &waves{run: r, log: log, tally: r.newTally(log), named: slices.Sorted(slices.Values(r.Objects)), unjudged: map[nameKey]bool{}}
-	w.sizes = r.rings.waveSizes(r.Waves, r.counts.Objects-len(r.changed)-r.hotfixes)
+	w := &waves{
+		run: r, tally: r.newTally(r.log), named: slices.Sorted(slices.Values(r.Objects)), objects: r.counts.Objects - len(r.changed) - r.hotfixes,
+		unjudged: map[nameKey]bool{}, withdrawn: map[Head]bool{}, unchanged: new(unchanged),
+	}
 	r.committed = slices.Grow(r.committed, r.left)
 	err := w.commitAll(ctx)
 	if errors.Is(err, errAborted) {
@@ -99,10 +82,12 @@ func (r *run) commitInWaves(ctx context.Context) error {
 		r.counts.Stopped = StopUnfinished
 	}
 	if err != nil && r.counts.Stopped != StopUnfinished {
-		_ = log.add(ctx, func() (waveRecord, error) { return waveRecord{Stopped: true}, nil }) // Only lists of rollouts show this.
+		_ = r.log.add(ctx, func() (waveRecord, error) { return waveRecord{Stopped: true}, nil }) // Only lists of rollouts show this.
 	}
-	for s := range w.statuses {
-		r.Reported(s)
+	for _, c := range w.judged() {
+		if s := w.tally.statusOf(w.listed, c); c.stake == ownCommit || s.needsAttention() {
+			r.Reported(s)
+		}
 	}
 	return err
 }
@@ -112,13 +97,19 @@ func (w *waves) commitAll(ctx context.Context) error {
 		w.counts.Wave = w.waveReached()
 		return errAborted
 	}
-	if len(w.plan.Waves) == 0 {
-		if err := w.setMark(ctx, w.plan.name+proof.WavesMark, w.ID); err != nil {
-			return err
-		}
+	unchanged, err := w.loadUnchanged(ctx, w.plan, w.plan.prefix)
+	if err != nil {
+		return err
+	}
+	w.unchanged = unchanged
+	if err := w.markWaves(ctx); err != nil {
+		return err
 	}
 	if err := w.takeUp(ctx); err != nil {
 		return fmt.Errorf("finding the earlier waves: %w", err)
+	}
+	if err := w.recordTerms(ctx); err != nil {
+		return err
 	}
 	for first := true; ; first = false {
 		if err := w.await(ctx, first); err != nil || w.left == 0 {
@@ -127,7 +118,8 @@ func (w *waves) commitAll(ctx context.Context) error {
 		next := w.reached() + 1
 		w.ring = w.rings.next()
 		w.counts.Wave = w.waveNumber(w.ring, next)
-		if err := w.commitUpTo(ctx, w.sizes[w.waveOf(next)]); err != nil {
+		sizes := w.sizesIn(w.ring)
+		if err := w.commitUpTo(ctx, sizes[slices.IndexFunc(sizes, func(size int) bool { return size >= next })]); err != nil {
 			return err
 		}
 	}
@@ -141,13 +133,14 @@ func (w *waves) takeUp(ctx context.Context) error {
 		return err
 	}
 	earlier, inEarlierWaves, lastRing := waveRecord{Wave: w.log.open}, 0, w.lastRingReached()
-	if last := slices.Index(w.sizes, w.reached()); last > 0 {
-		inEarlierWaves = w.sizes[last-1]
+	sizes := w.sizesIn(lastRing)
+	if last := slices.Index(sizes, w.reached()); last > 0 {
+		inEarlierWaves = sizes[last-1]
 	}
 	w.sortCommits()
 	for ring := range lastRing + 1 {
 		for e := range filter(w.targets, func(e entry) bool { return w.rings.ofEntry(e) == ring }) {
-			if _, committed := w.searchCommits(e.Object); committed && (ring < lastRing || len(earlier.Objects) < inEarlierWaves) {
+			if _, committed := searchCommits(w.committed, e.Object); committed && (ring < lastRing || len(earlier.Objects) < inEarlierWaves) {
 				earlier.Objects = append(earlier.Objects, keyOfName(e.Object))
 			}
 		}
@@ -159,19 +152,16 @@ func (w *waves) takeUp(ctx context.Context) error {
 	return nil
 }
 
-// waveOf returns the index of the first wave that has so many objects.
-func (w *waves) waveOf(objects int) int {
-	return slices.IndexFunc(w.sizes, func(size int) bool { return size >= objects })
-}
+func (w *waves) sizesIn(ring uint8) []int { return waveSizes(w.Waves, w.objects, ring) }
 
 // waveNumber counts from 1 to the first wave that has so many objects, or that selects a ring or a later one.
 func (w *waves) waveNumber(ring uint8, objects int) int {
-	selected := uint8(0)
+	selected, sizes := uint8(0), w.sizesIn(ring)
 	for i, wave := range w.Waves {
 		if wave.Selector != "" {
 			selected++
 		}
-		if selected > ring || w.sizes[i] >= objects {
+		if selected > ring || sizes[i] >= objects {
 			return i + 1
 		}
 	}
@@ -222,7 +212,7 @@ func (w *waves) await(ctx context.Context, full bool) error {
 	var heard time.Duration
 	scheduled := 0
 	for most, commits, counted := math.MinInt, 0, false; ; counted = true {
-		c.Wave, c.Waiting = w.waveReached(), len(w.committed) > 0
+		c.Wave, c.Waiting = w.waveReached(), len(w.committed) > 0 || counted
 		if err := w.countForGate(ctx, full, counted); err != nil {
 			return err
 		}
@@ -234,7 +224,7 @@ func (w *waves) await(ctx context.Context, full bool) error {
 		if scheduled != w.standing.scheduled { // An appliance that restarts in its window gets the whole patience, however late that is.
 			heard, scheduled = now, w.standing.scheduled
 		}
-		switch d := w.gate(w.standing.waitsAfter(now-w.countTook-heard, w.IdleTimeout)).decide(w.standing); {
+		switch d := w.gate(w.standing.waitsAfter(now-w.countTook-heard, w.Timeout)).decide(w.standing); {
 		case d == awaitReports:
 			full = false
 		case !full:
@@ -271,15 +261,15 @@ func (w *waves) countForGate(ctx context.Context, full, counted bool) error {
 
 func (w *waves) gate(patient bool) gate {
 	return gate{
-		sizes: w.sizes, maxFailed: w.MaxFailed, maxSilent: w.MaxSilent, open: w.log.open, exhausted: w.left == 0, patient: patient,
-		ring: w.rings.next(), planned: w.rings.planned,
+		sizes: w.sizesIn(w.rings.next()), maxFailed: w.MaxFailed, maxSilent: w.MaxSilent, open: w.log.open, exhausted: w.left == 0, patient: patient,
+		ring: w.rings.next(), planned: w.rings.planned, unchanged: w.rings.unchanged,
 		unwatched: w.Watch > 0 && !w.log.watched[w.standing.last.number] && !w.hasWatched(),
 	}
 }
 
 func (w *waves) hasWatched() bool {
 	last := w.standing.last
-	return w.watched.number == last.number && w.watched.commits >= last.commits
+	return w.watched != nil && w.watched.number == last.number && w.watched.commits >= last.commits
 }
 
 // pass records that the last wave has passed. It reports false if another run has done so first, and may have gone on.
@@ -300,10 +290,18 @@ func (w *waves) stop(d decision) error {
 		return fmt.Errorf("the change may have failed on %d of the objects, whose shard is halted or has the ID as too old, so the waves can't go on: "+
 			"check those appliances, and then use a new ID, or allow that many more failures", len(w.unjudged))
 	}
+	var untried ringSet
 	if d == stopEmpty {
-		w.counts.Wave = w.waveNumber(uint8(bits.TrailingZeros32(uint32(w.rings.planned&^w.standing.rings))), math.MaxInt)
+		untried = w.rings.planned &^ w.standing.rings
+	} else if d == stopUnproven {
+		untried = w.gate(false).leftOut(w.standing) &^ w.standing.proven
 	}
-	w.counts.Stopped = map[decision]Stop{stopFailed: StopFailed, stopSilent: StopSilent, stopUnproven: StopUnproven, stopEmpty: StopEmptyWave, stopUnjudged: StopUnfinished}[d]
+	if untried != 0 {
+		w.counts.Wave = w.waveNumber(untried.first().last(), math.MaxInt)
+	}
+	w.counts.Stopped = map[decision]Stop{
+		stopFailed: StopFailed, stopSilent: StopSilent, stopUnproven: StopUnproven, stopEmpty: StopEmptyWave, stopWithdrawn: StopWithdrawn, stopUnjudged: StopUnfinished,
+	}[d]
 	return errStopped
 }
 
@@ -333,7 +331,7 @@ func (w *waves) recount(ctx context.Context, among iter.Seq[entry], everyAgent b
 	if err == nil {
 		err = w.count(ctx, everyAgent)
 	}
-	if d := w.gate(true).decide(w.standing); err == nil && (d == stopFailed || d == stopUnjudged) {
+	if d := w.gate(true).decide(w.standing); err == nil && (d == stopFailed || d == stopUnjudged || d == stopWithdrawn) {
 		return w.stop(d)
 	}
 	return err
@@ -341,44 +339,44 @@ func (w *waves) recount(ctx context.Context, among iter.Seq[entry], everyAgent b
 
 // count reads the reports, and asks the nodes about the agents. The flag is that of tally.checkContacts.
 func (w *waves) count(ctx context.Context, everyAgent bool) error {
-	began, deleted := w.Runtime.Elapsed(), map[string]bool{}
-	w.sortCommits()
-	listed, err := w.listReports(ctx, w.listed, func(head Head) {
-		if head.Deleted {
-			deleted[head.Object] = true
-		}
-	}, nil)
-	if w.pollTook = w.Runtime.Elapsed() - began; err == nil {
-		w.listed, w.deleted = listed, deleted
-		err = w.tally.readChanged(ctx, w.listed, w.committed, nil)
+	began, withdrawn := w.Runtime.Elapsed(), 0
+	err := w.listHeads(ctx)
+	w.pollTook = w.Runtime.Elapsed() - began
+	if err == nil {
+		err = w.tally.readChanged(ctx, w.listed, w.judged(), nil)
 	}
 	if err == nil {
 		err = w.noteReturns(ctx, everyAgent)
 	}
+	if err == nil {
+		withdrawn, err = w.findWithdrawn(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("reading the reports: %w", err)
 	}
-	c, byReport := &w.counts, map[State]int{}
-	w.standing, c.RolledBack = standing{unjudged: len(w.unjudged)}, 0
-	for s := range w.statuses {
-		w.standing.add(s, w.log.waveOfCommit(s.Object), w.rings.ofObject(s.Object), w.isNamed(s.Object))
-		if byReport[s.Report]++; s.RolledBack {
-			c.RolledBack++
-		}
-	}
-	c.Applied, c.Failed, c.Silent, c.Off, c.Held = byReport[Applied], byReport[Failed], byReport[Silent], byReport[Off], byReport[Held]
-	c.Scheduled = byReport[Scheduled]
+	w.standing = standing{unjudged: len(w.unjudged)}
+	w.standing.withdrawn = withdrawn
+	w.sumUp()
 	w.countTook = w.Runtime.Elapsed() - began
 	w.progress(0)
 	return nil
 }
 
-// statuses yields the committed objects, with what was last known of them.
-func (w *waves) statuses(yield func(Status) bool) {
-	for _, c := range w.committed {
-		s := w.tally.statusOf(w.listed, c)
-		if s.deleted = w.deleted[c.object]; !yield(s) {
-			return
+// sumUp adds every appliance to the standing. The run's counts have those of an unchanged object only if some hold the rollout up.
+func (w *waves) sumUp() {
+	var n ReportCounts
+	for _, c := range w.judged() {
+		s, ring, own := w.tally.statusOf(w.listed, c), w.rings.ofObject(c.object), w.isNamed(c.object)
+		if c.stake == ownCommit {
+			w.standing.add(s, w.log.waveOfCommit(c.object), ring, own)
+		} else {
+			s.vouches = s.vouches && (own || ring < w.rings.last) // The rest of the fleet does not vouch for a list of canaries.
+			w.standing.addUnchanged(s, ring, own && c.isUntried())
+		}
+		if c.stake == ownCommit || s.needsAttention() {
+			n = n.Plus(s.Appliances)
 		}
 	}
+	c := &w.counts
+	c.Applied, c.Failed, c.RolledBack, c.Silent, c.Off, c.Held, c.Scheduled = n.Applied, n.Failed, n.RolledBack, n.Silent, n.Off, n.Held, n.Scheduled
 }

@@ -15,6 +15,7 @@ import (
 type modelVersion struct {
 	contents, author string // The contents are empty in a deletion.
 	rollout          ledgerlock.ID
+	reverts          bool
 }
 
 // hotfixModel mixes two names' rollouts of files, commits, deletions and reverts at random, and predicts every answer.
@@ -93,15 +94,20 @@ func (m *hotfixModel) rollOut(name string) {
 	for _, object := range hotfixObjects {
 		files[object] = m.contents()
 		head := m.history[object][len(m.history[object])-1]
-		isHotfix := head.contents != "" && head.author != name && head.rollout == ledgerlock.ID{}
+		made := m.history[object]
+		for made[len(made)-1].reverts {
+			made = made[:len(made)-2]
+		}
+		origin := made[len(made)-1]
+		isHotfix := origin.contents != "" && origin.author != name && origin.rollout == ledgerlock.ID{}
 		switch {
-		case head.contents == files[object]:
-		case isHotfix && !overwrite:
-			want = append(want, object+" by "+head.author)
+		case head.contents == files[object] && !isHotfix:
+		case head.contents != files[object] && isHotfix && !overwrite:
+			want = append(want, object+" by "+origin.author)
 			m.seen["left alone"]++
 		default:
 			m.seen[fmt.Sprint("replaced, as a hotfix: ", isHotfix)]++
-			m.history[object] = append(m.history[object], modelVersion{files[object], name, id})
+			m.history[object] = append(m.history[object], modelVersion{files[object], name, id, false})
 		}
 	}
 	var left []string
@@ -146,7 +152,7 @@ func (m *hotfixModel) revert(name string, rollout ledgerlock.ID) {
 			want = append(want, object+" created false")
 		default:
 			want = append(want, object+" reverted false")
-			m.history[object] = append(history, modelVersion{history[at-1].contents, name, id})
+			m.history[object] = append(history, modelVersion{history[at-1].contents, name, id, true})
 			m.seen["reverted"]++
 		}
 	}

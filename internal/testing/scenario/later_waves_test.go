@@ -95,12 +95,12 @@ func TestAWaveWaitsForEveryAgentOfAnObject(t *testing.T) {
 	reportOnOld(name+"/forged", name, ledgerlock.Hash{1})
 	running := w.newClient().rollout(w.plan)
 	w.report(0, fleet.Applied)
-	w.ends(running, "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+	w.ends(running, "1 committed, 1 applied, 0 failed, 1 silent, stopped: silent")
 
 	w.reportAs(name+"/second", 0, fleet.Applied, w.receipt(0).Hash)
 	running = w.newClient().rollout(w.plan)
 	w.report(1, fleet.Applied)
-	w.ends(running, "2 committed, 2 applied, 0 failed, 0 silent, stopped: ")
+	w.ends(running, "2 committed, 3 applied, 0 failed, 0 silent, stopped: ")
 }
 
 func TestAWaveWaitsForAnAgentsFirstReport(t *testing.T) {
@@ -111,7 +111,7 @@ func TestAWaveWaitsForAnAgentsFirstReport(t *testing.T) {
 	w.agents.putTo(fleet.ReportMarker(name+"/forged", name), marker)
 	running := w.newClient().rollout(w.plan)
 	w.report(0, fleet.Applied)
-	w.ends(running, "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+	w.ends(running, "1 committed, 1 applied, 0 failed, 1 silent, stopped: silent")
 
 	w.agents.putTo(report, "its agent has been retired")
 	get(w.agents, func(ctx context.Context) (ledgerlock.Verdict, error) { return w.agents.Delete(ctx, report) })

@@ -34,12 +34,12 @@ func TestAWaveWaitsForAnAgentThatLastReportedALostVersion(t *testing.T) {
 				w.agents.putTo(report, string(fleet.AddToReport(contents, name, outcome(lost, ledgerlock.Hash{1}))))
 				running := w.newClient().rollout(w.plan)
 				w.report(0, fleet.Applied)
-				w.ends(running, "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+				w.ends(running, "1 committed, 1 applied, 0 failed, 1 silent, stopped: silent")
 
 				w.reportAs(report, 0, fleet.Applied, w.receipt(0).Hash)
 				running = w.newClient().rollout(w.plan)
 				w.report(1, fleet.Applied)
-				w.ends(running, "2 committed, 2 applied, 0 failed, 0 silent, stopped: ")
+				w.ends(running, "2 committed, 3 applied, 0 failed, 0 silent, stopped: ")
 			})
 		}
 	}

@@ -31,7 +31,7 @@ func TestEachRunsAuthorAndWavesAreShown(t *testing.T) {
 	f.runs(ledgerlock.StoppedFailed, "applied failed pending")
 	f.plan.Waves, f.plan.MaxFailed = []ledgerlock.RolloutWave{{Percent: 100}}, 99
 	must.Equal(t, f.finish(f.startRun(f.writerNamed("ci", "fleet/"))).Committed, 3)
-	must.Equal(t, f.admin.runsOf(f.plan.ID), adminID.Name+" on 3: --waves 2,100% --max-failed 0; ci on 3: --waves 100% --max-failed 99")
+	must.Equal(t, f.admin.runsOf(f.plan.ID), adminID.Name+" on 3: --waves 2,100% --max-failed 0 --timeout 4s; ci on 3: --waves 100% --max-failed 99 --timeout 4s")
 }
 
 func TestARegionsRunIsShownAndABystandersRecordIsNot(t *testing.T) {

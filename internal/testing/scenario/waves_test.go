@@ -124,13 +124,13 @@ func TestOnlyAReaderOfAVersionCanReportOnIt(t *testing.T) {
 	w.reportAs(object+"b/forged", 0, fleet.Failed, ledgerlock.Hash{1})
 	w.agents.putTo(fleet.ReportMarker(object+"c/garbage", w.plan.Objects[0]), "")
 	w.agents.putTo(object+"c/garbage", "not JSON")
-	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 0 failed, 2 silent, stopped: silent")
 
 	// Of several agents that follow one object, any can fail it.
 	for i, status := range []fleet.State{fleet.Applied, fleet.Failed, fleet.Applied} {
 		w.reportAs(fmt.Sprint(object, "shared/", i), 0, status, w.receipt(0).Hash)
 	}
-	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 1 failed, 0 silent, stopped: failed")
+	w.ends(w.newClient().rollout(w.plan), "1 committed, 2 applied, 1 failed, 2 silent, stopped: failed")
 }
 
 func TestAWaveWaitsForNoVersionThatHasBeenReplaced(t *testing.T) {

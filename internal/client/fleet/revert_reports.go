@@ -1,0 +1,111 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A revert puts back an object's earlier contents, which its appliances need not have run. One that rejects them goes back to its
+// last good version, and that is the reverted change. So after its last commit, a revert reads the reports.
+
+// putBack is an object whose head has the contents that it had just before the change.
+type putBack struct {
+	object       string
+	change, head proof.Version
+}
+
+// recovery is what an agent's report says of that head.
+type recovery struct {
+	*putBack
+	report string
+	marker proof.Version
+	// state is Applied if the appliance is rid of the change or will be, Failed if it has rejected the head, and otherwise Silent.
+	state   State
+	failure string
+}
+
+// checkAppliances names the objects whose appliances may go on running the change. It waits up to the idle time-out for those that
+// have yet to say, since they are not known to run the earlier contents.
+func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
+	if r.undecided || len(r.putBacks) == 0 {
+		return nil
+	}
+	listed, err := r.listReports(ctx, reportIndex{}, func(Head) {}, nil)
+	if err != nil {
+		return err
+	}
+	var doubted []recovery
+	for i := range r.putBacks {
+		for _, agent := range listed.on(r.putBacks[i].object) {
+			doubted = append(doubted, recovery{putBack: &r.putBacks[i], report: agent.name, marker: agent.marker, state: Silent})
+		}
+	}
+	for end := r.Runtime.Elapsed() + r.IdleTimeout; ; {
+		s := r.contentsSweep(r.ticker("reading reports", len(doubted)))
+		if err := s.run(ctx, len(doubted), func(ctx context.Context, i int) error { return r.readRecovery(ctx, &doubted[i], s) }); err != nil {
+			return err
+		}
+		doubted = slices.DeleteFunc(doubted, func(a recovery) bool { return a.state == Applied })
+		if r.Runtime.Elapsed() >= end || !slices.ContainsFunc(doubted, func(a recovery) bool { return a.state == Silent }) {
+			break
+		}
+		if !host.Sleep(ctx, r.Runtime, watchPoll) {
+			return context.Cause(ctx)
+		}
+	}
+	for _, a := range slices.CompactFunc(doubted, func(a, b recovery) bool { return a.object == b.object }) {
+		r.leftChange = true
+		i, listed := slices.BinarySearchFunc(report.Objects, a.object, func(s Status, name string) int { return strings.Compare(s.Object, name) })
+		if listed {
+			report.Objects[i].MayHoldChange = true
+		}
+		report.Unrecovered = append(report.Unrecovered, Status{
+			Object: a.object, State: Reverted, Version: a.head, MayHoldChange: true, Report: a.state, ReportObject: a.report, Error: a.failure,
+		})
+	}
+	return nil
+}
+
+func (r *revert) readRecovery(ctx context.Context, a *recovery, s *sweep) error {
+	report, err := r.Client.ReadAuthored(ctx, a.report, 0)
+	s.holds(report.Contents)
+	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDeleted) {
+		return fatal(unlessGone(err)) // The appliance stays in doubt.
+	}
+	a.state, a.failure = a.judge(ParseReport(report.Contents, a.object))
+	if a.state == Applied {
+		return nil
+	}
+	_, genuine, err := r.readMarker(ctx, reportOn{a.report, a.object}, a.marker, s)
+	if err == nil && !genuine { // No appliance may keep the revert of another's object from succeeding.
+		a.state = Applied
+	}
+	return fatal(err)
+}
+
+// judge returns a recovery's state and failure, by an agent's outcomes.
+func (p *putBack) judge(outcomes []Outcome) (_ State, failure string) {
+	on := func(version proof.Version) Outcome {
+		if i := slices.IndexFunc(outcomes, func(o Outcome) bool { return o.Version == version }); i >= 0 {
+			return outcomes[i]
+		}
+		return Outcome{}
+	}
+	revert, change, earlier := on(p.head), on(p.change), on(p.change-1)
+	switch {
+	case LastApplied(outcomes) >= p.head, change.Status == Failed && !change.mayBeInstalled() && LastApplied(outcomes) < p.change:
+		return Applied, ""
+	case revert.Status == Failed && (change.Status != "" || LastApplied(outcomes) >= p.change):
+		return Failed, Clip(revert.Error)
+	case revert.Status == Failed, earlier.Status == Applied:
+		return Applied, ""
+	case change.Status == "" && earlier.Status != Failed: // It has not had the change, and has nothing against the earlier contents.
+		return Applied, ""
+	}
+	return Silent, ""
+}

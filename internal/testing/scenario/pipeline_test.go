@@ -1,0 +1,316 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// pipelineSite is a rollouts.Site in the simulator.
+type pipelineSite struct {
+	*fleetRig
+	ci, tech *client
+	history  [][]rollouts.Version // This is as far as it has been read.
+	running  []string
+}
+
+func newPipelineSite(t *testing.T) *pipelineSite {
+	s := &pipelineSite{fleetRig: newFleetRig(t), history: make([][]rollouts.Version, len(rollouts.Followers)), running: make([]string, len(rollouts.Followers))}
+	s.ci, s.tech = s.writerNamed("ci", "fleet/"), s.writerNamed("tech", "fleet/")
+	s.label(labelled("a0", "ring=canary"), labelled("a1", "ring=canary"))
+	for object, followers := range rollouts.Followers {
+		s.ci.putTo(configOf(object), "first")
+		for i := range followers {
+			s.startPickyAgent(object, fmt.Sprintf("fleet/a%d/status%d", object, i))
+		}
+	}
+	s.RunFor(time.Second)
+	return s
+}
+
+func (s *pipelineSite) startPickyAgent(object int, report string) {
+	id, config := pki.Identity{Role: pki.Client, Name: strings.ReplaceAll(report, "/", "-"), Read: []string{"fleet/"}, Write: []string{report}}, configOf(object)
+	profile, disk := &ledgerlock.Profile{Credentials: s.issue(id), Addresses: []string{"a", "b", "c"}}, s.NewDisk("state")
+	s.NewMachine(id.Name).Start(id, func(p *machine.Process) {
+		var markerContents setup.MarkerContents
+		ctx, marker := p.Context(), fleet.ReportMarker(report, config)
+		k := must.Get(ledgerlock.New(profile, func(c *setup.Client) {
+			c.Runtime, c.Network, c.Dir, c.Agent, c.OnMarkers = p, p, p.Dir(disk), marker, func(m setup.MarkerContents) { markerContents = m }
+		}))
+		must.Get(k.Put(ctx, marker, must.Get(markerContents(ctx, report, config))))
+		var reported []byte
+		var good ledgerlock.Version
+		for value, err := range k.Watch(ctx, config, ledgerlock.Head{}, ledgerlock.WithHeartbeat(time.Second)) {
+			if err != nil {
+				return
+			}
+			o := fleet.Outcome{Status: fleet.Applied, Version: value.Head().Version, Hash: value.Head().Hash, ID: value.Verdict.ID, NamesWatches: true}
+			if rollouts.Rejects(string(value.Contents)) {
+				o.Status, o.RolledBack, o.BackTo = fleet.Failed, true, good
+			} else {
+				good, s.running[object] = o.Version, string(value.Contents)
+			}
+			reported = fleet.AddToReport(reported, config, o)
+			must.Get(k.Put(ctx, report, reported))
+		}
+	})
+}
+
+// filesOf gives each appliance's object its file, as a pipeline does.
+func filesOf(spec ledgerlock.Rollout, files ...string) ledgerlock.Rollout {
+	spec.Prefix, spec.Match, spec.Contents, spec.SkipUnchanged = "fleet/", "fleet/*/config", nil, true
+	spec.ContentsOf = func(object string) ([]byte, error) { return []byte(files[object[len("fleet/a")]-'0']), nil }
+	return spec
+}
+
+func (s *pipelineSite) NewID() ledgerlock.ID { return s.newID() }
+
+func (s *pipelineSite) Ship(spec ledgerlock.Rollout, files []string, ended func(ledgerlock.RolloutCounts, error)) func() {
+	spec.All, spec.Patience = true, 4*time.Second
+	k := s.writerNamed("ci", "fleet/")
+	k.process.Go(func() { ended(k.Rollout(k.process.Context(), filesOf(spec, files...))) })
+	return k.process.Kill
+}
+
+func (s *pipelineSite) Hotfix(object int, contents string) { s.tech.putTo(configOf(object), contents) }
+func (s *pipelineSite) Running(object int) string          { return s.running[object] }
+func (s *pipelineSite) Survey() []ledgerlock.Appliance     { return s.admin.appliances() }
+
+func (s *pipelineSite) Revert(rollout, id ledgerlock.ID) (ledgerlock.RolloutReport, error) {
+	return begin(s.ci, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return s.ci.RevertRollout(ctx, ledgerlock.RolloutQuery{ID: rollout, Patience: 2 * time.Second}, id, 0)
+	}).wait()
+}
+
+func (s *pipelineSite) History(object int) []rollouts.Version {
+	w := simulatedWorld{cluster: s.cluster, watcher: s.admin}
+	for head := w.Head(configOf(object)); len(s.history[object]) < int(head); {
+		s.history[object] = append(s.history[object], w.Read(configOf(object), ledgerlock.Version(len(s.history[object])+1)))
+	}
+	return s.history[object]
+}
+
+func (s *pipelineSite) Show(id ledgerlock.ID) ledgerlock.RolloutReport {
+	return get(s.admin, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return s.admin.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: id})
+	})
+}
+
+// The flag -seed gives other runs.
+func TestAPipelinesResultsAreTrueOfItsAppliances(t *testing.T) {
+	for i := range uint64(4) {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Log(rollouts.PlayPipeline(t, newPipelineSite(t), rand.New(rand.NewPCG(*seed, i)), 40))
+		})
+	}
+}
+
+// ships runs the pipeline under a new ID, and requires how that ends.
+func (f *fleetRig) ships(want string, files ...string) {
+	f.t.Helper()
+	f.plan = filesOf(f.plan, files...)
+	f.plan.ID = f.newID()
+	f.ends(f.startRun(f.operator()), want)
+}
+
+func (f *fleetRig) ends(running *pending[ledgerlock.RolloutCounts], want string) {
+	f.t.Helper()
+	n := f.finish(running)
+	must.Equal(f.t, fmt.Sprintf("%d committed, %d failed, %d silent, stopped: %s", n.Committed, n.Failed, n.Silent, n.Stopped), want)
+}
+
+func (f *fleetRig) phaseOf(id ledgerlock.ID) fleet.Phase {
+	recent := get(f.admin, func(ctx context.Context) ([]ledgerlock.BegunRollout, error) {
+		return f.admin.RecentRollouts(ctx, "", 100)
+	})
+	return recent[slices.IndexFunc(recent, func(r ledgerlock.BegunRollout) bool { return r.ID == id })].State
+}
+
+func TestANewIDDoesNotPassTheCanariesOfAStoppedRollout(t *testing.T) {
+	for fate, want := range map[rollouts.Fate]string{
+		rollouts.Fails: " committed, 1 failed, 0 silent, stopped: failed", rollouts.IsCutOff: " committed, 0 failed, 1 silent, stopped: silent",
+	} {
+		for _, waves := range []string{"ring=0;100%", "2,100%"} {
+			f := newFleetRig(t, rollouts.Applies, fate, rollouts.Applies)
+			f.putInRings(0, 0, 1)
+			f.setWaves(waves)
+			f.ships("2"+want, "new", "new", "new")
+			f.RunFor(overdue)
+			f.ships("0"+want, "new", "new", "new")
+		}
+	}
+}
+
+func TestANewIDWaitsForTheWindowAndTheWatchOfACancelledRollout(t *testing.T) {
+	for fate, want := range map[rollouts.Fate]string{
+		rollouts.FailsInWindow: "0 committed, 1 failed, 0 silent, stopped: failed", rollouts.WaitsForWindow: "1 committed, 0 failed, 0 silent, stopped: ",
+		rollouts.IsCutOffLate: "0 committed, 0 failed, 1 silent, stopped: silent", rollouts.IsOff: "0 committed, 0 failed, 0 silent, stopped: unproven",
+	} {
+		f := newFleetRig(t, fate, rollouts.Applies)
+		f.putInRings(0, 1)
+		f.setWaves("ring=0;100%")
+		f.plan = filesOf(f.plan, "new", "new")
+		f.plan.Watch = 5 * time.Second
+		cancelled := f.operator()
+		f.startRun(cancelled)
+		f.RunFor(4 * time.Second)
+		cancelled.process.Kill()
+		f.ships(want, "new", "new")
+	}
+}
+
+func TestAnApplianceThatIsOffHoldsUpNoLaterRollout(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Fails, rollouts.Applies)
+	f.putInRings(0, 0, 1, 1)
+	f.setWaves("ring=0;100%")
+	f.ships("4 committed, 1 failed, 0 silent, stopped: failed", "new", "new", "new", "new")
+	each(f.nodes, (*server).restart)
+	f.RunFor(overdue)
+	f.ships("1 committed, 0 failed, 0 silent, stopped: ", "new", "new", "mended", "new")
+}
+
+func TestARolloutStopsOnceALaterOneHasTakenItBack(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies, rollouts.Applies)
+	f.plan = filesOf(f.plan, "new", "new", "new")
+	f.plan.Watch = 10 * time.Second
+	running := f.startUntilWatching(1)
+	f.plan.Watch = 0
+	f.ships("1 committed, 0 failed, 0 silent, stopped: ", "old", "new", "old")
+	f.ends(running, "2 committed, 0 failed, 0 silent, stopped: withdrawn")
+}
+
+func TestACanaryThatHasMovedOnVouchesForNoWave(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
+	f.setWaves("1,100%")
+	f.plan.Watch = 10 * time.Second
+	running := f.startUntilWatching(1)
+	f.admin.putTo(configOf(0), "hotfix")
+	f.ends(running, "1 committed, 0 failed, 0 silent, stopped: unproven")
+}
+
+func TestARunCountsAnUnchangedObjectThatMovesMeanwhile(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
+	f.plan = filesOf(f.plan, "new", "old")
+	f.plan.Watch = 5 * time.Second
+	running := f.startUntilWatching(1)
+	f.admin.putTo(configOf(1), "hotfix")
+	n := f.finish(running)
+	must.Equal(t, fmt.Sprint(n.Objects, n.Committed, n.Moved, n.Unchanged, n.Unknown, n.Outcome()), "2 1 1 0 0 closed")
+}
+
+func TestAHotfixInARingThatIsLeftOutStopsNoRepeat(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies, rollouts.Applies)
+	f.putInRings(0, 0, 1)
+	f.setWaves("ring=0;100%")
+	f.plan = filesOf(f.plan, "old", "old", "new")
+	f.storePlan()
+	f.admin.putTo(configOf(0), "hotfix")
+	f.ends(f.startRun(f.operator()), "1 committed, 0 failed, 0 silent, stopped: ")
+}
+
+func TestANumberAfterARingCountsTheObjectsThatHaveCommitted(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies, rollouts.Applies, rollouts.Fails, rollouts.Fails)
+	f.putInRings(0, 0, 0, 1, 1)
+	f.setWaves("ring=0;2;100%")
+	f.storePlan()
+	f.admin.putTo(configOf(1), "hotfix")
+	f.admin.putTo(configOf(2), "hotfix")
+	f.runs(ledgerlock.StoppedFailed, "applied moved moved failed pending")
+}
+
+func TestALaterRingsCommitDoesNotVouchForTheCanaries(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsHeld, rollouts.Applies, rollouts.Applies)
+	f.putInRings(0, 1, 1)
+	for _, i := range []int{0, 1} {
+		get(f.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return f.admin.Put(ctx, configOf(i), f.plan.Contents, withID(f.plan.ID))
+		})
+	}
+	f.setWaves("ring=0;100%")
+	f.runs(ledgerlock.StoppedUnproven, "held applied pending")
+}
+
+func TestTheFirstRunThatGivesTermsBindsTheLaterOnes(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies, rollouts.Fails)
+	f.only(0)
+	f.setWaves("100%")
+	f.runs("", "applied pending pending")
+	f.plan.Waves = nil
+	_, err := f.startRun(f.operator()).wait()
+	must.Fail(t, err, "went in waves")
+	f.only()
+	f.setWaves("2,100%")
+	f.runs(ledgerlock.StoppedFailed, "applied applied failed")
+	f.plan.Waves = nil
+	f.runs(ledgerlock.StoppedFailed, "applied applied failed")
+	must.Equal(t, f.phaseOf(f.plan.ID), fleet.PhaseStopped)
+}
+
+func TestNoRunWaitsLessLongForTheSilentThanTheFirst(t *testing.T) {
+	for _, own := range [][]int{nil, {0, 1}} {
+		f := newFleetRig(t, rollouts.Applies, rollouts.IsCutOff, rollouts.Applies)
+		f.only(own...)
+		f.plan.MaxSilent, f.plan.Patience = new(1), time.Minute
+		first := f.operator()
+		f.startRun(first)
+		f.RunFor(5 * time.Second)
+		first.process.Kill()
+		f.only()
+		f.plan.Patience = 2 * time.Second
+		f.startRun(f.operator())
+		f.RunFor(50 * time.Second)
+		f.shows("applied silent pending")
+	}
+}
+
+func TestAnApplianceThatReturnsAfterTheWatchIsShownAsApplied(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies, rollouts.Applies)
+	f.plan.Watch = 2 * time.Second
+	running := f.startUntilWatching(1)
+	f.agents[1].Kill()
+	f.finish(running)
+	f.shows("applied silent:after_applying pending")
+	f.startAgent(1, rollouts.Applies)
+	f.RunFor(time.Second)
+	f.shows("applied applied pending")
+}
+
+func TestARevertSaysWhereTheChangeIsBackOrStillRuns(t *testing.T) {
+	s := newPipelineSite(t)
+	s.ci.putTo(configOf(1), "bad")
+	s.RunFor(time.Second)
+	s.plan.Waves, s.plan.Match = nil, "fleet/a[01]/config"
+	s.finish(s.startRun(s.ci))
+	s.RunFor(time.Second)
+	reverts := func(rollout, id ledgerlock.ID, want string) {
+		t.Helper()
+		var got []string
+		for _, o := range must.Get(s.Revert(rollout, id)).Objects {
+			got = append(got, fmt.Sprint(o.State, ":", o.MayHoldChange))
+		}
+		must.Equal(t, strings.Join(got, " "), want)
+	}
+	reverts(s.plan.ID, s.newID(), "reverted:false reverted:true")
+	must.Equal(t, s.phaseOf(s.plan.ID), fleet.PhaseAborted)
+
+	s.plan.ID, s.plan.Match = s.newID(), configOf(2)
+	s.finish(s.startRun(s.ci))
+	back := s.newID()
+	reverts(s.plan.ID, back, "reverted:false")
+	must.Equal(t, s.phaseOf(s.plan.ID), fleet.PhaseReverted)
+	reverts(back, s.newID(), "reverted:false")
+	reverts(s.plan.ID, back, "moved:true")
+	must.Equal(t, s.phaseOf(s.plan.ID), fleet.PhaseAborted)
+}
