@@ -196,7 +196,7 @@ func TestAWriteThatBeginsAfterItsDirectoryWasRemovedPassesAnotherDirectorysOpen(
 }
 
 func TestAnOpenStopsAWriteThatBeganWhileItsFenceWasOnItsWay(t *testing.T) {
-	playAt(t, pb.PreviousLevel, func(s *stage) {
+	playAt(t, pb.Level3, func(s *stage) {
 		disk, held := s.NewDisk("state"), map[string]bool{"node-1": true, "node-2": true}
 		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
 			for held[node] && request.GetPing() == nil && (node == "node-1" || request.GetOpen() != nil) {
@@ -286,7 +286,7 @@ func TestAnOpenStopsARunningWriteWithAnotherStateDirectory(t *testing.T) {
 }
 
 func TestBelowLevel4TheStateDirectoryAloneStopsARunningWrite(t *testing.T) {
-	playAt(t, pb.PreviousLevel, func(s *stage) {
+	playAt(t, pb.Level3, func(s *stage) {
 		disk, release := s.NewDisk("state"), s.holdAt("node-1", anyRequest)
 		stale := s.background(func() (Verdict, error) { return s.clientOn(disk, "node-1").Put(s.ctx, object, nil) })
 		s.equal("recorded", must.Get(s.clientOn(disk, "node-2").Open(s.ctx, object)).Recorded(), false)

@@ -41,12 +41,9 @@ type LabelError struct {
 func (e *LabelError) Error() string { return fmt.Sprintf("%.100q: %v", e.Name, e.Err) }
 func (e *LabelError) Unwrap() error { return e.Err }
 
-// Labels returns the names that start with a prefix, with their labels. It is empty until an upgrade from release 0.5 is finished.
+// Labels returns the names that start with a prefix, with their labels.
 // It calls progress, unless that is nil, after each page.
 func (c *Client) Labels(ctx context.Context, prefix string, progress func()) (*label.Directory, error) {
-	if m, err := c.pool.ChangeMap(ctx, new(pb.MapChange)); err != nil || m.LevelInUse() < pb.Level4 {
-		return new(label.Directory), err
-	}
 	return c.pool.Labels(ctx, prefix, progress)
 }
 

@@ -30,7 +30,7 @@ func unfinishedRemovals(m *pb.ClusterStatus) (removals []Removal) {
 			removals = append(removals, Removal{Node: n.Name, ShutOut: true, Problem: fmt.Sprintf(
 				"its removal is unfinished, since its folder has the root key %s, which is in use. "+
 					"Change the root key, or destroy that folder and every copy of it, and run: ledgerlock node remove %s --folder-destroyed", root, n.Name)})
-		} else if m.Map.LevelInUse() >= pb.Level4 && m.Map.AwaitsDisowning(n.Name) {
+		} else if m.Map.AwaitsDisowning(n.Name) {
 			removals = append(removals, Removal{Node: n.Name, ShutOut: true, Problem: fmt.Sprintf(
 				"its removal is unfinished, since clients still trust its folder. As the first admin, with ca.key, run: ledgerlock node remove %s", n.Name)})
 		}

@@ -68,8 +68,6 @@ func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 		case s.Keyring.GetRootRevision() == 0: // There has been no other root key.
 		case n == nil, n.RootRevision < s.Keyring.GetRootRevision():
 			node.OldWraps = node.Problem
-		case wraps == nil:
-			node.OldWraps, node.OldWrapsStay = "it runs release 0.5, which keeps them", true
 		default:
 			node.OldWraps, node.OldWrapsStay = link.Printable(wraps.GetWhere()), wraps.GetStay()
 		}

@@ -20,7 +20,8 @@ type Status struct {
 	Anchors []AnchorStatus `json:"anchors"`
 	Shards  []ShardStatus  `json:"shards"` // The first, with ID 0, is the control group.
 	Keys    KeyStatus      `json:"keys"`
-	// Level is the feature level in use. UpgradeUnfinished is set while that is below this release's, which is no problem.
+	// Level is the feature level in use. UpgradeUnfinished is set while that is below this release's,
+	// which is a problem only below the previous release's.
 	Level             uint32 `json:"level"`
 	UpgradeUnfinished bool   `json:"upgrade_unfinished,omitempty"`
 
@@ -82,7 +83,7 @@ type LatencyBucket struct {
 }
 
 // AnchorStatus is one anchor, as the nodes that use it see it. It has a Problem unless it has synced its disk for each of them
-// since the status began. A node of release 0.5 tells only whether it has since the anchor started.
+// since the status began.
 type AnchorStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
@@ -137,10 +138,12 @@ type ReplicaStatus struct {
 // Healthy reports whether every shard serves, every replica has joined, and no node turns clients away.
 func (s *Status) Healthy() bool {
 	full := slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.TurnsClientsAway })
-	return len(s.Shards) > 0 && !full && !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
+	return len(s.Shards) > 0 && !full && !s.servesOnlyAdmins() && !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
 		return !shard.Serving || slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return !r.Joined })
 	})
 }
+
+func (s *Status) servesOnlyAdmins() bool { return s.UpgradeUnfinished && s.Level < pb.PreviousLevel }
 
 // Problems lists all that is wrong, and then the doubts.
 func (s *Status) Problems() []string { return slices.Concat(s.Faults(), s.Doubts()) }
@@ -158,6 +161,7 @@ func (s *Status) findings(doubts bool) (problems []string) {
 		}
 	}
 	add := func(wrong bool, who, problem string) { addAs(false, wrong, who, problem) }
+	add(s.servesOnlyAdmins(), "the cluster", "it takes no commits and serves only admins, since its feature level is too old: "+pb.HowToUpgrade)
 	for _, n := range s.Nodes {
 		addAs(n.Unknown, n.Problem != "", n.Name, n.Problem)
 		add(n.TurnsClientsAway, n.Name, "it has no room for more clients, and turns them away: if that lasts, raise its limit on open files, or add nodes")
@@ -272,9 +276,10 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 
 func anchorStatus(m *pb.ClusterStatus, info *pb.AnchorInfo) AnchorStatus {
 	review := m.ReviewAnchor(m.Map, info.Name)
+	risk := cmp.Or(m.Map.LevelProblem(m.AnchorLevel(info.Name)), m.AnchorRisk(m.Map, info.Name))
 	return AnchorStatus{
 		Name: info.Name, Address: info.Address, Zone: info.Zone, Set: info.Set, Silent: review.Reported && !review.Answers,
-		Problem: anchorProblem(review, m.AnchorRisk(m.Map, info.Name)), Slow: anchorSlowness(m, info.Name),
+		Problem: anchorProblem(review, risk), Slow: anchorSlowness(m, info.Name),
 		Unknown: review.Problem == "" && len(review.Unproven) > 0,
 	}
 }

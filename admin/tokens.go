@@ -102,9 +102,6 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if err != nil {
 		return "", Token{}, err
 	}
-	if register.NeedsLevel4(token) && m.LevelInUse() < pb.Level4 { // A node of release 0.5 would store the token, and let any name join.
-		return "", Token{}, fmt.Errorf("%w: tokens with names or labels need feature level %d: %s", link.ErrInvalid, pb.Level4, pb.HowToUpgrade)
-	}
 	made.Disowned, made.Replaces = m.ToDisown(), token.Replaces
 	if err := c.date(ctx, m, token, cmp.Or(terms.ExpiresIn, day)); err != nil {
 		return "", Token{}, err

@@ -148,7 +148,7 @@ func openRecoveredFixture(t *testing.T, archive string) {
 	}
 	c.allAnswer()
 	check(t, c.GiveWord(patient(t), &pb.Resume{Moved: true}))
-	check(t, c.WaitHealthy(patient(t)))
+	c.servesAdmins()
 	c.neverLogged("adopted a log|" + signsOfDamage)
 
 	admin.givesAnswers(dir, known.Answers)

@@ -197,8 +197,22 @@ func startFixture(t *testing.T, archive string) (c cluster, known facts, launche
 	c = adopt(t, must(local.LaunchApart(dir, must(local.Binary()), ownMemory(t))))
 	c.allAnswer()
 	check(t, c.GiveWord(patient(t), &pb.Resume{Moved: true})) // Unpacking is a move.
-	check(t, c.WaitHealthy(patient(t)))
+	c.servesAdmins()
 	return c, known, launched
+}
+
+// servesAdmins waits until a cluster is healthy, but for a feature level that keeps it from serving clients.
+func (c cluster) servesAdmins() {
+	c.t.Helper()
+	client := c.client()
+	eventually(c.t, "at most the level is wrong", func() bool {
+		status, err := client.Admin().Status(patient(c.t))
+		if err != nil || status.Level < pb.AdminsLevel {
+			return false
+		}
+		status.Level = max(status.Level, pb.PreviousLevel)
+		return status.Healthy()
+	})
 }
 
 func TestAnUpgradedClusterIsRestoredFromItsArchive(t *testing.T) {
@@ -222,7 +236,7 @@ func TestAnUpgradedClusterIsRestoredFromItsArchive(t *testing.T) {
 // A cluster may stay at the previous release's level for long, so that release's files must work there too.
 func TestThePreviousReleasesFixtureWorksBeforeItsUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
-	inOwnNetwork(t, func() { checkFixture(t, filepath.Join(fixtures, "fifth-release.tar.gz"), func(cluster, *facts) {}) })
+	inOwnNetwork(t, func() { checkFixture(t, filepath.Join(fixtures, "sixth-release.tar.gz"), func(cluster, *facts) {}) })
 }
 
 // finishUpgrade also restarts every machine, which must then read what the migrations have written.
@@ -242,7 +256,7 @@ func (c cluster) finishUpgrade() {
 
 func openFixture(t *testing.T, archive string) {
 	checkFixture(t, archive, func(c cluster, known *facts) {
-		known.checkAll(c)
+		known.checkHistories(c)
 		c.finishUpgrade()
 	})
 }
@@ -386,11 +400,10 @@ func (want change) same(c cluster, what string, got ledgerlock.Verdict) {
 	}
 }
 
-// checkAll asks for every version and every verdict, and repeats every change.
-func (f *facts) checkAll(c cluster) {
-	client, ctx, all := c.client(), patient(c.t), slices.Clone(f.Closed)
+// checkHistories reads every version, which an admin can at any feature level.
+func (f *facts) checkHistories(c cluster) {
+	client, ctx := c.client(), patient(c.t)
 	for object, history := range f.Objects {
-		all = append(all, history...)
 		versions := 0
 		for v, err := range client.History(ctx, object, 1) {
 			if check(c.t, err); versions == len(history) {
@@ -405,6 +418,15 @@ func (f *facts) checkAll(c cluster) {
 		if versions != len(history) {
 			c.t.Errorf("%q has %d of its %d versions", object, versions, len(history))
 		}
+	}
+}
+
+// checkAll asks for every version and every verdict, and repeats every change.
+func (f *facts) checkAll(c cluster) {
+	f.checkHistories(c)
+	client, ctx, all := c.client(), patient(c.t), slices.Clone(f.Closed)
+	for _, history := range f.Objects {
+		all = append(all, history...)
 	}
 	for _, want := range all {
 		want.same(c, "a look-up", must(client.Lookup(ctx, want.Object, want.ID)))

@@ -11,24 +11,34 @@ import (
 )
 
 // previousRelease is the commit that a rolling upgrade starts from.
-const previousRelease = "78c07d8e"
+const previousRelease = "3826729f"
 
-// releaseDir holds that release's source and programs. TestMain makes it and removes it.
+// releaseBeforeRecord is the last one without the admins' record. Tests have it store what no fixture has.
+const releaseBeforeRecord = "78c07d8e"
+
+// releaseDir holds those releases' sources and programs. TestMain makes it and removes it.
 var releaseDir string
 
-var errNoHistory = errors.New("this test needs a clone with the history back to " + previousRelease)
+var errNoHistory = errors.New("this test needs a clone with the history back to " + releaseBeforeRecord)
 
-var previousBuild = sync.OnceValue(func() error { return compileRelease(previousRelease) })
+var releaseBuilds = map[string]func() error{
+	previousRelease:     sync.OnceValue(func() error { return compileRelease(previousRelease) }),
+	releaseBeforeRecord: sync.OnceValue(func() error { return compileRelease(releaseBeforeRecord) }),
+}
 
-// buildPreviousRelease builds it from the repository's history, once for all tests. It returns its command, and a load made of its clients.
 func buildPreviousRelease(t *testing.T) (command, load string) {
+	return buildRelease(t, previousRelease)
+}
+
+// buildRelease builds one from the repository's history, once for all tests. It returns its command, and a load made of its clients.
+func buildRelease(t *testing.T, commit string) (command, load string) {
 	long(t) // It compiles every dependency again.
-	err := previousBuild()
+	err := releaseBuilds[commit]()
 	if errors.Is(err, errNoHistory) {
 		t.Skip(err)
 	}
 	check(t, err)
-	bin := filepath.Join(releaseDir, previousRelease, "bin")
+	bin := filepath.Join(releaseDir, commit, "bin")
 	return filepath.Join(bin, "ledgerlock"), filepath.Join(bin, "upgradeload")
 }
 

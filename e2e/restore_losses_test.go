@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"path/filepath"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -121,12 +122,14 @@ func TestARestoreLeavesOutOfAnArchiveWhatWasGivenUp(t *testing.T) {
 	admin.restoresOnly([]string{"restore", "--from", dest, "--root-keys", c.Path("node-1/root-keys"), oldClusterIsOff}, "kept")
 }
 
-func TestARestoreLeavesOutWhatOneByThePreviousReleaseHasGivenUp(t *testing.T) {
+func TestARestoreLeavesOutWhatOneWithoutARecordHasGivenUp(t *testing.T) {
 	t.Parallel()
-	released, _ := buildPreviousRelease(t)
+	released, _ := buildRelease(t, releaseBeforeRecord)
 	dir, monday, tuesday := t.TempDir(), t.TempDir(), t.TempDir()
 	newShell(t, "").using(released).run(ok, "init", "--dir", dir, "--shards", "1")
-	c := launchBinary(t, dir, released)
+	installed := filepath.Join(t.TempDir(), "ledgerlock")
+	install(t, released, installed)
+	c := launchBinary(t, dir, installed)
 	old, keys := c.admin().using(released), c.Path("node-1/root-keys")
 	old.run(ok, "status", "--wait", patience.String())
 	old.put("config", "kept")
@@ -141,6 +144,7 @@ func TestARestoreLeavesOutWhatOneByThePreviousReleaseHasGivenUp(t *testing.T) {
 	c.admin().run(failed, append(second, "--dir", t.TempDir())...).says("The source names no record", "no admin has signed the backup", "ANY EARLIER RESTORE")
 	restored := c.admin().restoresOnly(second, "kept")
 	restored.admin().run(ok, "record", "check")
+	install(t, must(local.Binary()), installed)
 	c.each(c.Machines(), c.restart)
 	c.allAnswer()
 	c.admin().run(failed, "resume").says("a restore replaced this cluster")

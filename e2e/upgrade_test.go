@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	history "github.com/ledgerlock/ledgerlock/internal/testing/check"
 )
 
@@ -104,7 +106,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	newAdmin.run(ok, "finish-upgrade", "--timeout", patience.String())
 	inService()
 	newAdmin.run(ok, "backup", "verify", backup)
-	oldAdmin.run(failed, "revoke", "site").says("upgrade the ledgerlock command") // It would leave the admins' record out.
+	oldAdmin.run(failed, "revoke", "site").says("upgrade the ledgerlock command")
 
 	check(t, endLoad.Close())
 	oldClients.exits(ok)
@@ -135,12 +137,41 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 	// The previous release now refuses a node's disk. On a disk from before, it is shut out.
 	check(t, c.Stop("node-3"))
-	oldAdmin.run(failed, "serve", c.Path("node-3")).says("uses feature level 4")
+	oldAdmin.run(failed, "serve", c.Path("node-3")).says("uses feature level 5")
 	check(t, c.RestoreData("node-3", unfinished))
 	install(t, released, installed)
 	check(t, c.Restart("node-3"))
 	eventually(t, "it stops", func() bool { return !c.Running("node-3") && strings.Contains(c.Log("node-3"), "upgrade this node") })
 	oldAdmin.with("last").run(ok, "commit", site.object, "-", "--timeout", patience.String())
+
+	// An anchor that is put back is named.
+	check(t, c.Stop(anchors[0]))
+	check(t, c.Restart(anchors[0]))
+	eventually(t, "the status names the anchor", func() bool {
+		return slices.Contains(must(c.client().Admin().Status(patient(t))).Faults(), anchors[0]+": upgrade it: its release has feature level 4, and the cluster uses level 5")
+	})
+}
+
+// The fixture's cluster is at the level before the previous release's, so that release leaves its upgrade unfinished.
+func TestANodeDoesNotStartBesideAnUnfinishedUpgrade(t *testing.T) {
+	t.Parallel()
+	released, _ := buildPreviousRelease(t)
+	inOwnNetwork(t, func() {
+		var known facts
+		dir, installed := unpackFixture(t, filepath.Join(fixtures, "fifth-release.tar.gz"), &known), filepath.Join(t.TempDir(), "ledgerlock")
+		admin := newShell(t, filepath.Join(dir, profile.AdminFile))
+		admin.run(ok, "renew", dir, "--valid-for", "1d")
+		install(t, released, installed)
+		c := adopt(t, must(local.LaunchApart(dir, installed, ownMemory(t))))
+		c.allAnswer()
+		check(t, c.Stop("node-2"))
+		data, before := filepath.Join(c.Path("node-2"), folder.DataDir), t.TempDir()
+		check(t, local.CopyDir(data, before))
+		admin.run(failed, "serve", c.Path("node-2")).says("upgrade to 0.6 is not finished")
+		if out, err := exec.Command("diff", "-r", before, data).CombinedOutput(); err != nil {
+			t.Errorf("the node has changed its disk: %v: %s", err, out)
+		}
+	})
 }
 
 func sortedLines(text string) string { return strings.Join(slices.Sorted(strings.Lines(text)), "") }

@@ -214,7 +214,7 @@ func describeDatagrams(s *admin.Status) (text string) {
 	var byDatagram, all uint64
 	for _, n := range s.Nodes {
 		byDatagram, all = byDatagram+n.CallsByDatagram, all+n.CallsByDatagram+n.CallsOverTLS
-		if n.NoDatagrams != "" && !s.UpgradeUnfinished {
+		if n.NoDatagrams != "" {
 			text += fmt.Sprintf("\n%s serves no datagrams: %s.", n.Name, n.NoDatagrams)
 		}
 	}

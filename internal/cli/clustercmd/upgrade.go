@@ -12,9 +12,10 @@ func FinishUpgradeCommand() *cobra.Command {
 		Use:   "finish-upgrade",
 		Short: "Turn on this release's features, once every machine runs it",
 		Long: `Put this release's feature level in use. From then on no machine can go back to an earlier release.
-It names any machine that still runs one, and then changes nothing. It is safe to repeat.
+It names any machine that still runs one, or may, and then changes nothing. It is safe to repeat.
 
-A cluster of release 0.5 gets its admins' record now, and imports what this profile has in ca.register. Only a development
+A cluster from before release 0.6 serves no client until this has run, and waits for no machine that is down.
+It gets its admins' record now, and imports what this profile has in ca.register. Only a development
 cluster has a default place for that. See: ledgerlock record --help`,
 		Args: cobra.NoArgs,
 	}

@@ -3,7 +3,6 @@ package link
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
@@ -78,9 +77,7 @@ func NamesThatFit(names []string) (count int) {
 
 func (p *Pool) addLabels(ctx context.Context, call *pb.LabelsCall, to *label.Directory) (*pb.LabelPage, error) {
 	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_Labels{Labels: call}})
-	if reply.GetDetail() == pb.UnknownCall {
-		return nil, fmt.Errorf("%w: labels need feature level %d: %s", ErrInvalid, pb.Level4, pb.HowToUpgrade)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	page := reply.Labels

@@ -25,7 +25,7 @@ import (
 // A body is a SegmentBody, compressed as one S2 block.
 
 const (
-	// The formats are alike. The newer keeps release 0.5 from restoring a cluster whose record and doubts it would ignore.
+	// The formats are alike, and the older is only read.
 	oldFormat, newFormat = 1, pb.ArchiveFormat
 
 	heading   = "ledgerlock archive %d\n"
@@ -265,13 +265,9 @@ func addPage(body *pb.SegmentBody, signed *pb.SignedPage) {
 	signed.Proof.Certificate, body.Pages = nil, append(body.Pages, signed)
 }
 
-// encodeHead returns all of a segment that comes before its body, for a cluster at a feature level.
-func encodeHead(sealed *pb.SealedHeader, level uint32) []byte {
-	format := oldFormat
-	if level >= pb.Level4 {
-		format = newFormat
-	}
-	return append(binary.BigEndian.AppendUint32(fmt.Appendf(nil, heading, format), uint32(sealed.SizeVT())), encode(sealed)...)
+// encodeHead returns all of a segment that comes before its body.
+func encodeHead(sealed *pb.SealedHeader) []byte {
+	return append(binary.BigEndian.AppendUint32(fmt.Appendf(nil, heading, newFormat), uint32(sealed.SizeVT())), encode(sealed)...)
 }
 
 func encode(message interface{ MarshalVT() ([]byte, error) }) []byte {

@@ -19,7 +19,7 @@ const newcomersValue = "nodes/newcomers"
 // newcomers returns the lowest ID that a client may not have heard of, and for how much longer.
 func newcomers(m *pb.ClusterMap, now time.Time) (first uint32, left time.Duration) {
 	data := m.Value(newcomersValue)
-	if len(data) != 12 || m.LevelInUse() < pb.Level4 {
+	if len(data) != 12 {
 		return 0, 0
 	}
 	since := now.Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(data[4:])))).Abs() // A time far ahead is from a clock that was wrong.

@@ -6,14 +6,13 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // AwaitClients follows Accept, and returns once no client would make an ID below the new floor.
 // One without a connection is told nothing, and goes by its last answer for a while. Each answer of a node that has the map names that floor.
 func (a *Admin) AwaitClients(ctx context.Context) error {
 	v, err := a.look(ctx)
-	if err != nil || v.Map.LevelInUse() < pb.Level4 {
+	if err != nil || !v.Map.ServesClients() {
 		return err
 	}
 	if !host.Sleep(ctx, a.Runtime, link.PredictFor+dialTimeout*a.election) { // The second part is for the map to reach every node.

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -100,10 +99,6 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	}
 	if !p.Census.holds(p.Part, target) {
 		return nil, p.source.errUncovered(ctx, target)
-	}
-	if len(store.DoubtsIn(p.Census.Values)) > 0 && v.Map.LevelInUse() < pb.Level4 {
-		return nil, errors.New("some heads of that source may not be the last, which release 0.5 would hide. " +
-			"First run `ledgerlock finish-upgrade`, which will wait in vain for this shard, or fill the source with `backup combine`")
 	}
 	if p.Begun {
 		if err := p.checkSource(v, newShard); err != nil || v.shard(newShard.Id).GetServing() {

@@ -59,7 +59,7 @@ func (s *Sender) lacksRightToPlan(request *pb.Request) bool {
 	_, _, _, isPage := proof.CutPlanPage(request.Object)
 	t := request.GetCommit()
 	plans := isRoot && (t != nil || request.GetResolve() != nil || request.TurnToken != 0) || isPage && t != nil && !seal.IsDeletion(t)
-	return plans && !s.Who.CanPlan() && s.Who.Role != pki.Operator && s.guard.Map().LevelInUse() >= pb.Level4
+	return plans && !s.Who.CanPlan() && s.Who.Role != pki.Operator
 }
 
 // checkPlanWrite lets a root have one version, under its own ID, whoever asks. It also refuses the old form of

@@ -23,7 +23,7 @@ func (a *API) ServeLabels(c *call.Call) {
 	})
 }
 
-// hasLevel4 refuses a call for a feature that the replicas of release 0.5 would leave out, unless those are shut out.
+// hasLevel4 refuses a call for a feature that the control group leaves out of an entry below that level.
 func (a *API) hasLevel4(c *call.Call, feature string) bool {
 	if a.Map().LevelInUse() < pb.Level4 {
 		c.Fail(pb.Reply_INVALID, "%s need feature level %d: %s", feature, pb.Level4, pb.HowToUpgrade)

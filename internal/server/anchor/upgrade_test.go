@@ -93,5 +93,5 @@ func TestANodeRefusesAnAnchorOfAnOldRelease(t *testing.T) {
 	must.Equal(t, n.joins(), false)
 	var status pb.NodeStatus
 	n.set.Describe(&status)
-	must.Equal(t, strings.Contains(status.Anchors[0].Problem, "runs a release before 0.5"), true)
+	must.Equal(t, strings.Contains(status.Anchors[0].Problem, "runs a release before 0.6"), true)
 }

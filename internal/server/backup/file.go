@@ -22,18 +22,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// The earlier formats differ only in lacking some fields. Every file is written in release 0.5's, so that a cluster can go back with its backups,
-// but for the manifest of one that 0.5 would restore wrongly.
-const oldestFormat, previousFormat, newestFormat = 1, 4, pb.BackupFormat
-
-// manifestFormat is the newest once feature level 4 is in use, and for a salvage that may have doubtful heads, which 0.5 would give as current.
-func manifestFormat(b *pb.Backup) int {
-	mayHaveDoubts := func(p *pb.Part) bool { return p.RemadeHeads && len(p.Holes) > 0 }
-	if b.Map.LevelInUse() >= pb.Level4 || slices.ContainsFunc(b.Parts, mayHaveDoubts) {
-		return newestFormat
-	}
-	return previousFormat
-}
+// The earlier formats differ only in lacking some fields.
+const oldestFormat, newestFormat = 1, pb.BackupFormat
 
 const (
 	heading = "ledgerlock backup %d\n"
@@ -72,7 +62,7 @@ func begin(file io.Writer, format int, first transport.Outgoing) (*Writer, error
 
 // BeginPart starts a shard's file, with its first frame.
 func BeginPart(file io.Writer, part *pb.Part) (*Writer, error) {
-	return begin(file, previousFormat, part)
+	return begin(file, newestFormat, part)
 }
 
 // Write adds a frame.
@@ -97,7 +87,7 @@ func SaveManifest(place Place, b *pb.Backup, admin *pki.Credentials) error {
 	b = b.CloneVT()
 	b.Signature = nil
 	return place.Write(Manifest, func(file io.Writer) error {
-		w, err := begin(file, manifestFormat(b), b)
+		w, err := begin(file, newestFormat, b)
 		if err != nil || admin == nil {
 			return err
 		}

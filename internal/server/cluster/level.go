@@ -38,10 +38,13 @@ func (c *Cluster) recordLevel(ctx context.Context, r *roster) {
 	}
 }
 
-// raiseLevel puts the lowest level that this build serves in use, which starts the migrations of the levels up to it.
-// It waits for no node, since those of the releases below that level are refused at their hello anyway.
-func (c *Cluster) raiseLevel(ctx context.Context, r *roster) {
-	c.changeAndWait(ctx, &pb.MapChange{IfVersion: new(r.Version), Values: pb.LevelValues(pb.PreviousLevel)})
+// ownRaise is the change by which a cluster that serves no clients raises itself, or nil. That starts the migrations of the levels between.
+// A restore gives such a cluster its record, which is all that finish-upgrade would add.
+func ownRaise(m *pb.ClusterMap) *pb.MapChange {
+	if !m.ServesClients() && m.RecordPlace() != "" {
+		return m.UseLevel(pb.Level)
+	}
+	return m.UseLevel(pb.AdminsLevel)
 }
 
 // FollowLevel marks the data directory with the level in use, or stops a node that is below it.
@@ -68,8 +71,8 @@ func (c *Cluster) LearnLevel(from uint32) bool {
 
 // flagDowngrade gives a node that is shut out for its level that as its problem. The status may be nil.
 func flagDowngrade(status *pb.NodeStatus, m *pb.ClusterMap) {
-	if status != nil && status.Level < m.LevelInUse() {
-		status.Problem = fmt.Sprintf("upgrade it: its release has feature level %d, and the cluster uses level %d", status.Level, m.LevelInUse())
+	if problem := m.LevelProblem(status.GetLevel()); problem != "" {
+		status.Problem = problem
 		for _, r := range status.Replicas {
 			r.Joined, r.Problem = false, "its node is shut out until it is upgraded"
 		}

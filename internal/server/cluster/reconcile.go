@@ -33,8 +33,8 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 			p.heartbeat()
 			healths, spaces[p.Id] = append(healths, p.health(now, since)), p.space.Load()
 		}
-		if c.BelowServedLevel() {
-			c.raiseLevel(ctx, r)
+		if raise := ownRaise(r.ClusterMap); raise != nil && !c.ServesOldLevels {
+			c.changeAndWait(ctx, raise)
 			continue
 		}
 		c.recordLevel(ctx, r)

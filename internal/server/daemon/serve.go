@@ -44,6 +44,12 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	cores := setThreads(f)
 	self := f.Credentials.Identity
 	log := slog.With("machine", self.Name)
+	network := transport.TLS{Credentials: f.Credentials, Cores: cores}
+	if self.Role == pki.Node && !salvage {
+		if err := checkLastUpgrade(ctx, path, f, network); err != nil {
+			return err
+		}
+	}
 	lock, err := withRoom(ctx, log, func() (io.Closer, error) { return folder.ClaimData(path, f.Credentials, log) })
 	if err != nil {
 		return err
@@ -63,7 +69,6 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 		defer server.Close()
 		log.Info("serving metrics", "url", server.URL+"/metrics")
 	}
-	network := transport.TLS{Credentials: f.Credentials, Cores: cores}
 	listener, err := network.Listen(f.Listen, log)
 	if err != nil {
 		return explainListen(err, path)

@@ -34,7 +34,7 @@ func TestMarker(t *testing.T) {
 	try(nil, "")
 	try([]byte{}, "")
 	try(Marker{DiskFormat + 1, "c1", "node-1"}.Bytes(), "has disk format 2, and this release reads format 1")
-	try(Marker{DiskFormat + formatsPerLevel*(pb.Level+1), "c1", "node-1"}.Bytes(), "uses feature level 5, and this release has level 4")
+	try(Marker{DiskFormat + formatsPerLevel*(pb.Level+1), "c1", "node-1"}.Bytes(), "uses feature level 6, and this release has level 5")
 	try(Marker{DiskFormat, "c2", "node-1"}.Bytes(), "from another cluster: c2, not c1")
 	try(Marker{DiskFormat, "c1", "node-2"}.Bytes(), "from another machine: node-2, not node-1")
 	// No damage may pass for a newer format or for another owner.

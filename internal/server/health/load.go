@@ -121,7 +121,7 @@ func (j *Judge) Relief(group uint32, now time.Duration, able func() []uint32) (b
 	own, least := j.withPledges(conditionOf(j.own), 0, true, now), math.Inf(1)
 	for _, node := range nodes {
 		p := j.lately(node, now)
-		if p == nil || p.report.PeakUs == 0 { // A node of release 0.5 tells no load, and would hand the group back.
+		if p == nil {
 			continue
 		}
 		if c := j.withPledges(conditionOf(p.report), node, false, now); c.Led < least && evensOut(own, c, g.rate, j.busyRate, j.election) {

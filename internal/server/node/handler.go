@@ -46,7 +46,11 @@ func (h *handler) admit(k kind, from *access.Sender, level uint32, c *call.Call)
 		return false
 	}
 	if c.Origin == call.Client {
-		if refusal := k.checkLevels(c.Request, h.BelowServedLevel(), h.Map().LevelInUse(), level); refusal != nil {
+		inUse := h.Map().LevelInUse()
+		if h.ServesOldLevels {
+			inUse = max(inUse, pb.PreviousLevel)
+		}
+		if refusal := k.checkLevels(c.Request, from.Who.Role, inUse, level); refusal != nil {
 			h.refuseForLevel(c, refusal)
 			return false
 		}

@@ -26,8 +26,10 @@ type kind struct {
 type purpose uint8
 
 const (
-	// service waits until the cluster has raised itself to the lowest level that is served. Any release may ask for it.
-	service purpose = iota + 1
+	// writing waits until the cluster is at a level that serves clients, since no lower one records Opens. Any release may ask for it.
+	writing purpose = iota + 1
+	// service is like writing, but admins get it from pb.AdminsLevel on.
+	service
 	// inspection is always served, to any release that a rolling upgrade may start from.
 	inspection
 	// administration may be what a cluster needs in order to raise itself. A release below the level in use may not ask for it,
@@ -48,9 +50,9 @@ var kinds = map[reflect.Type]kind{
 	of[pb.Request_Unwatch]():   {upkeep, access.Anyone, access.Small, (*handler).unwatch, nil},
 	of[pb.Request_ShowProof](): {upkeep, access.Anyone, access.Small, (*handler).showProof, nil},
 
-	of[pb.Request_Commit]():      {service, access.ToWrite, access.Small, nil, shard.Commit},
-	of[pb.Request_Open]():        {service, access.ToWrite, access.Small, nil, shard.Propose},
-	of[pb.Request_Resolve]():     {service, access.ToWrite, access.Small, nil, shard.Propose},
+	of[pb.Request_Commit]():      {writing, access.ToWrite, access.Small, nil, shard.Commit},
+	of[pb.Request_Open]():        {writing, access.ToWrite, access.Small, nil, shard.Propose},
+	of[pb.Request_Resolve]():     {writing, access.ToWrite, access.Small, nil, shard.Propose},
 	of[pb.Request_Prepare]():     {service, access.ToRead, access.Small, nil, shard.Prepare},
 	of[pb.Request_Read]():        {service, access.ToRead, access.Small, nil, shard.Propose},
 	of[pb.Request_Lookup]():      {service, access.ToRead, access.Small, nil, shard.Propose},
@@ -90,11 +92,15 @@ func of[T any]() reflect.Type { return reflect.TypeFor[*T]() }
 func kindOf(request *pb.Request) kind { return kinds[reflect.TypeOf(request.Call)] }
 
 // checkLevels refuses a client's call if the cluster's feature level, or that of the client's release, is too low for it.
-func (k kind) checkLevels(request *pb.Request, belowServed bool, inUse, ofClient uint32) *pb.Reply {
+func (k kind) checkLevels(request *pb.Request, role pki.Role, inUse, ofClient uint32) *pb.Reply {
 	mayBeIgnored := inUse < pb.Level2 && request.GetChangeMap().SizeVT() > 0 // A map of level 1 has no place for zones, or for a removal's state.
+	needs := uint32(pb.PreviousLevel)
+	if k.purpose == service && role == pki.Admin {
+		needs = pb.AdminsLevel
+	}
 	switch {
-	case k.purpose == service && belowServed, mayBeIgnored && belowServed:
-		return call.BusyReply("the cluster has yet to raise its feature level, or this node to hear of that: see `ledgerlock status`")
+	case (k.purpose == writing || k.purpose == service) && inUse < needs, mayBeIgnored:
+		return call.BusyReply("the cluster's feature level is too old, or this node has yet to hear that it was raised: " + pb.HowToUpgrade)
 	case k.purpose == inspection && ofClient < pb.PreviousLevel, k.purpose == administration && ofClient < max(inUse, pb.PreviousLevel):
 		return &pb.Reply{Status: pb.Reply_INVALID, Detail: "this release is too old to administer the cluster: upgrade the ledgerlock command"}
 	}

@@ -228,26 +228,31 @@ func TestAdmittingACommitAllocatesNothing(t *testing.T) {
 }
 
 func TestOldLevelsAreServedOnlyWhatTheyNeed(t *testing.T) {
-	refused := func(inUse, ofClient uint32) string {
+	refused := func(role pki.Role, inUse, ofClient uint32) string {
 		var names []string
 		eachKind(func(name string, request func() *pb.Request) {
-			if kindOf(request()).checkLevels(request(), inUse < pb.PreviousLevel, inUse, ofClient) != nil {
+			if kindOf(request()).checkLevels(request(), role, inUse, ofClient) != nil {
 				names = append(names, name)
 			}
 		})
 		return strings.Join(names, " ")
 	}
 	const old, previous = pb.PreviousLevel - 1, pb.PreviousLevel
-	must.Equal(t, refused(previous, previous)+refused(previous, pb.Level)+refused(pb.Level, pb.Level), "")
-	must.Equal(t, refused(old, pb.Level), "prepare commit open resolve lookup read evidence list watch contacts labels acknowledge ticket read_records read_control")
-	must.Equal(t, refused(previous, old), "cluster_status rotate_keys change_map use_root resume access")
-	must.Equal(t, refused(pb.Level, previous), "rotate_keys change_map use_root resume access")
+	const service = "prepare commit open resolve lookup read evidence list watch contacts labels acknowledge ticket read_records read_control"
+	for _, role := range []pki.Role{pki.Admin, pki.Client} {
+		must.Equal(t, refused(role, previous, previous)+refused(role, previous, pb.Level)+refused(role, pb.Level, pb.Level), "")
+		must.Equal(t, refused(role, pb.AdminsLevel-1, pb.Level), service)
+	}
+	must.Equal(t, refused(pki.Client, old, pb.Level), service)
+	must.Equal(t, refused(pki.Admin, old, pb.Level), "commit open resolve")
+	must.Equal(t, refused(pki.Admin, previous, old), "cluster_status rotate_keys change_map use_root resume access")
+	must.Equal(t, refused(pki.Admin, pb.Level, previous), "rotate_keys change_map use_root resume access")
 }
 
 func TestAMapOfLevel1IsReadButNotChanged(t *testing.T) {
 	waits := func(inUse uint32, change *pb.MapChange) bool {
 		request := &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}}
-		return kindOf(request).checkLevels(request, true, inUse, pb.Level).GetStatus() == pb.Reply_BUSY
+		return kindOf(request).checkLevels(request, pki.Admin, inUse, pb.Level).GetStatus() == pb.Reply_BUSY
 	}
 	change := &pb.MapChange{IfVersion: new(uint64(1))}
 	must.Equal(t, waits(1, change), true)

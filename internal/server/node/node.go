@@ -71,8 +71,8 @@ type Config struct {
 
 	// RecordsNoNames keeps clients that connect out of the register. It is for scripted tests in which the map must hold still.
 	RecordsNoNames bool
-	// StaysAtOldLevel serves a feature level that should be raised. It is for scripted tests that store what an early release would have.
-	StaysAtOldLevel bool
+	// ServesOldLevels serves clients at any feature level, and raises none. It is for scripted tests that store what an early release would have.
+	ServesOldLevels bool
 
 	// ProcessorTimes returns how long the node's processors have been busy so far, and how long they have run. It may be nil.
 	ProcessorTimes func() (busy, all float64)
@@ -124,8 +124,6 @@ type node struct {
 	listenings  []listening // Only followMap uses these.
 	metrics     metrics
 	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
-	// refusedOldRaft says that a node of release 0.5 has offered entries of a feature level that this one does not serve.
-	refusedOldRaft atomic.Bool
 	// dismissed says that the node has been removed. Its event loops then close their ports.
 	dismissed atomic.Bool
 }
@@ -233,7 +231,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
 	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.Pace)}
 	env.Crowded = c.Pace.Threads == 1
-	env.StaysAtOldLevel = c.StaysAtOldLevel
+	env.ServesOldLevels = c.ServesOldLevels
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}

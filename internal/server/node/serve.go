@@ -39,17 +39,13 @@ func (n *node) accept(stream transport.Stream) {
 	case hello.Purpose == pb.Hello_TRANSFER && n.onlySalvaged() && who.FirstAdmin():
 		err = n.hosting.ServeTransfer(conn)
 	case who.Role == pki.Node && from == nil, n.removed(): // One of the two was removed, or lacks the newest map.
-	case who.Role == pki.Node && hello.Level < pb.PreviousLevel:
-		err = fmt.Errorf("%w: %s runs a release before 0.5, which can't share a cluster with this one: upgrade it", transport.ErrProtocol, who)
 	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // It has been put back to an older release.
-	case hello.Purpose == pb.Hello_RAFT_LEVEL_2 && from != nil:
-		n.refusedOldRaft.Store(true)
 	case hello.Purpose == pb.Hello_RAFT && from != nil && !n.cluster.LearnLevel(from.Id):
 	case hello.Purpose == pb.Hello_REQUESTS:
 		if err = c.Serve(n.frontend, stream, hello); err == nil {
 			return
 		}
-	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_RAFT_LEVEL_3) && from != nil:
+	case hello.Purpose.IsRaft() && from != nil:
 		err = from.ReceiveRaft(conn, n.shards.ReplicaOf)
 	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || n.admin.MayCopy(&c.Sender)):
 		err = n.hosting.ServeTransfer(conn)

@@ -51,9 +51,6 @@ func (n *node) health() *pb.NodeStatus {
 	if !n.Health.DelaysClients() { // Otherwise its own delays would pass for theirs.
 		n.anchors.DescribeSpeed(status, n.Election)
 	}
-	if n.refusedOldRaft.Load() && n.BelowServedLevel() {
-		status.Problem = "it serves no client and takes no entries, since the upgrade to 0.5 was never finished: run 0.5's finish-upgrade"
-	}
 	if n.config.ReadOnly {
 		status.Problem = "its disk is read-only, so it only offers that for a salvage"
 	}

@@ -37,8 +37,8 @@ type Env struct {
 	Election time.Duration
 	// Crowded says that the machine has at least two nodes for each core.
 	Crowded bool
-	// StaysAtOldLevel is as in node.Config.
-	StaysAtOldLevel bool
+	// ServesOldLevels is as in node.Config.
+	ServesOldLevels bool
 	// Health knows how quick the node and its peers are.
 	Health *health.Judge
 
@@ -80,12 +80,6 @@ func (e *Env) Start(fn func() error) {
 
 // Sleep returns false if the node stops first.
 func (e *Env) Sleep(d time.Duration) bool { return host.Sleep(e.Ctx, e.Runtime, d) }
-
-// BelowServedLevel reports whether the node's map is at a feature level that this build does not serve.
-// Either the control group is about to raise it, or the map is old. The node answers no client until then.
-func (e *Env) BelowServedLevel() bool {
-	return e.Map().LevelInUse() < pb.PreviousLevel && !e.StaysAtOldLevel
-}
 
 // RouteTimeout is how long a call may look for its shard's leader.
 func (e *Env) RouteTimeout() time.Duration { return 7 * e.Election }

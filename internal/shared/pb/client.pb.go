@@ -27,18 +27,18 @@ const (
 type Hello_Purpose int32
 
 const (
-	Hello_REQUESTS     Hello_Purpose = 0 // Request and Reply
-	Hello_TRANSFER     Hello_Purpose = 2
-	Hello_ANCHOR       Hello_Purpose = 3
-	Hello_SEED         Hello_Purpose = 60   // an admin sends a shard's part of a backup
-	Hello_ANCHOR_PEER  Hello_Purpose = 310  // AnchorGreeting
-	Hello_ANCHOR_ADMIN Hello_Purpose = 311  // AnchorCall and AnchorReport
-	Hello_FETCH        Hello_Purpose = 1530 // FetchCall and FetchReport. A node that awaits a restore greets with it too.
-	Hello_MAP          Hello_Purpose = 50   // MapNews
-	Hello_APPLY        Hello_Purpose = 660  // one Application, and its Reply
-	Hello_RAFT_LEVEL_2 Hello_Purpose = 151  // This is refused.
-	Hello_RAFT_LEVEL_3 Hello_Purpose = 152
-	Hello_RAFT         Hello_Purpose = 1000
+	Hello_REQUESTS           Hello_Purpose = 0 // Request and Reply
+	Hello_TRANSFER           Hello_Purpose = 2
+	Hello_ANCHOR             Hello_Purpose = 3
+	Hello_SEED               Hello_Purpose = 60   // an admin sends a shard's part of a backup
+	Hello_ANCHOR_PEER        Hello_Purpose = 310  // AnchorGreeting
+	Hello_ANCHOR_ADMIN       Hello_Purpose = 311  // AnchorCall and AnchorReport
+	Hello_FETCH              Hello_Purpose = 1530 // FetchCall and FetchReport. A node that awaits a restore greets with it too.
+	Hello_MAP                Hello_Purpose = 50   // MapNews
+	Hello_APPLY              Hello_Purpose = 660  // one Application, and its Reply
+	Hello_RAFT_BELOW_LEVEL_4 Hello_Purpose = 153  // Release 0.6 refuses this, so it shares no such cluster with a later one.
+	Hello_RAFT_LEVEL_4       Hello_Purpose = 1000
+	Hello_RAFT               Hello_Purpose = 1001
 )
 
 // Enum value maps for Hello_Purpose.
@@ -53,23 +53,23 @@ var (
 		1530: "FETCH",
 		50:   "MAP",
 		660:  "APPLY",
-		151:  "RAFT_LEVEL_2",
-		152:  "RAFT_LEVEL_3",
-		1000: "RAFT",
+		153:  "RAFT_BELOW_LEVEL_4",
+		1000: "RAFT_LEVEL_4",
+		1001: "RAFT",
 	}
 	Hello_Purpose_value = map[string]int32{
-		"REQUESTS":     0,
-		"TRANSFER":     2,
-		"ANCHOR":       3,
-		"SEED":         60,
-		"ANCHOR_PEER":  310,
-		"ANCHOR_ADMIN": 311,
-		"FETCH":        1530,
-		"MAP":          50,
-		"APPLY":        660,
-		"RAFT_LEVEL_2": 151,
-		"RAFT_LEVEL_3": 152,
-		"RAFT":         1000,
+		"REQUESTS":           0,
+		"TRANSFER":           2,
+		"ANCHOR":             3,
+		"SEED":               60,
+		"ANCHOR_PEER":        310,
+		"ANCHOR_ADMIN":       311,
+		"FETCH":              1530,
+		"MAP":                50,
+		"APPLY":              660,
+		"RAFT_BELOW_LEVEL_4": 153,
+		"RAFT_LEVEL_4":       1000,
+		"RAFT":               1001,
 	}
 )
 
@@ -3178,7 +3178,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\flabels.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\x9f\x06\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\flabels.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\xa5\x06\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -3200,7 +3200,7 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\xfc\a \x01(\v2\x18.ledgerlock.ConnectionIDR\n" +
 	"connection\x12)\n" +
-	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\"\xc0\x01\n" +
+	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\"\xc6\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
@@ -3213,10 +3213,10 @@ const file_client_proto_rawDesc = "" +
 	"\x05FETCH\x10\xfa\v\x12\a\n" +
 	"\x03MAP\x102\x12\n" +
 	"\n" +
-	"\x05APPLY\x10\x94\x05\x12\x11\n" +
-	"\fRAFT_LEVEL_2\x10\x97\x01\x12\x11\n" +
-	"\fRAFT_LEVEL_3\x10\x98\x01\x12\t\n" +
-	"\x04RAFT\x10\xe8\a\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x96\x01\"z\n" +
+	"\x05APPLY\x10\x94\x05\x12\x17\n" +
+	"\x12RAFT_BELOW_LEVEL_4\x10\x99\x01\x12\x11\n" +
+	"\fRAFT_LEVEL_4\x10\xe8\a\x12\t\n" +
+	"\x04RAFT\x10\xe9\a\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x98\x01\"z\n" +
 	"\bNodeList\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x126\n" +

@@ -29,12 +29,19 @@ const (
 	// Migration: finish-upgrade begins the record from the admin's files (adminrecord/oldfiles.go).
 	Level4 = 4
 
-	// Level is this build's.
-	Level = Level4
+	// Level5 came with release 0.7.
+	Level5 = 5
 
-	// PreviousLevel is that of the release that a rolling upgrade starts from, and the lowest that this build serves.
-	// The control group raises a lower one by itself, and a machine of a lower one is refused at its hello.
-	PreviousLevel = Level3
+	// Level is this build's.
+	Level = Level5
+
+	// PreviousLevel is that of the release that a rolling upgrade starts from, and the lowest at which this build serves clients.
+	// A machine of a lower one is refused at its hello.
+	PreviousLevel = Level4
+
+	// AdminsLevel is the lowest at which admins can read and change a cluster. The control group raises a lower one by itself.
+	// Going further needs the admins' record, which finish-upgrade or a restore begins.
+	AdminsLevel = Level3
 )
 
 // These are the formats that this build writes. Each layout is described beside the code that reads it.
@@ -49,8 +56,8 @@ const (
 	AccessLogFormat = 1
 	AnchorFormat    = 2 // Format 1 is read alike.
 
-	BackupFormat  = 5 // Formats 1 to 4 are read alike. Format 4 is written wherever release 0.5 may read it.
-	ArchiveFormat = 2 // Format 1 is read alike, and is written below Level4.
+	BackupFormat  = 5 // Formats 1 to 4 are read alike.
+	ArchiveFormat = 2 // Format 1 is read alike.
 	RecordFormat  = 1
 
 	ProfileFormat      = 1 // Release 0.1's admin profile holds the CA's key, until "keys ca split" moves that.

@@ -22,14 +22,21 @@ func (m *ClusterMap) LevelReached() uint32 { return m.level(levelReached) }
 func (m *ClusterMap) LevelInUse() uint32 { return max(m.level(levelInUse), Level1) }
 
 // ReachLevel is the change that records the lowest level among this map's nodes.
-func (m *ClusterMap) ReachLevel(level uint32) *MapChange { return m.setLevel(levelReached, level) }
+// Like UseLevel, it names the map's version, so that it has no effect once a node has been added or a level has moved.
+func (m *ClusterMap) ReachLevel(level uint32) *MapChange {
+	return &MapChange{IfVersion: new(m.Version), Values: []*Value{{Name: levelReached, Data: binary.AppendUvarint(nil, uint64(level))}}}
+}
 
-// UseLevel is the change that puts a level in use, or nil if it is in use already or has not been reached.
+// ServesClients reports whether the level in use is one at which this build serves anyone but admins.
+func (m *ClusterMap) ServesClients() bool { return m.LevelInUse() >= PreviousLevel }
+
+// UseLevel is the change that puts a level in use, or nil if it is in use already or has yet to be reached.
+// A cluster that serves no clients need not have reached it, since no earlier release takes part in such a cluster's groups.
 func (m *ClusterMap) UseLevel(level uint32) *MapChange {
-	if level <= m.LevelInUse() || level > m.LevelReached() {
+	if level <= m.LevelInUse() || level > m.LevelReached() && m.ServesClients() {
 		return nil
 	}
-	return m.setLevel(levelInUse, level)
+	return &MapChange{IfVersion: new(m.Version), Values: LevelValues(level)}
 }
 
 // UsesLevel reports whether the change puts a level in use, or a higher one.
@@ -51,10 +58,26 @@ func FirstValues() []*Value { return LevelValues(Level) }
 
 // RaftPurpose is what a node with this map opens its Raft connections with.
 func (m *ClusterMap) RaftPurpose() Hello_Purpose {
-	if m.LevelInUse() <= PreviousLevel {
-		return Hello_RAFT_LEVEL_3
+	switch level := m.LevelInUse(); {
+	case level < PreviousLevel:
+		return Hello_RAFT_BELOW_LEVEL_4
+	case level == PreviousLevel:
+		return Hello_RAFT_LEVEL_4
 	}
 	return Hello_RAFT
+}
+
+// IsRaft reports whether a connection carries Raft's messages, at any level.
+func (p Hello_Purpose) IsRaft() bool {
+	return p == Hello_RAFT || p == Hello_RAFT_LEVEL_4 || p == Hello_RAFT_BELOW_LEVEL_4
+}
+
+// LevelProblem says what is wrong with a machine whose release has some level, if anything. It is 0 for one that does not answer.
+func (m *ClusterMap) LevelProblem(level uint32) string {
+	if level == 0 || level >= m.LevelInUse() {
+		return ""
+	}
+	return fmt.Sprintf("upgrade it: its release has feature level %d, and the cluster uses level %d", level, m.LevelInUse())
 }
 
 // HowToUpgrade ends the error for a feature that the cluster does not have yet.
@@ -65,27 +88,34 @@ func (m *ClusterMap) level(name string) uint32 {
 	return uint32(level)
 }
 
-// setLevel names the map's version, so that the change has no effect once a node has been added or a level has moved.
-func (m *ClusterMap) setLevel(name string, level uint32) *MapChange {
-	return &MapChange{IfVersion: new(m.Version), Values: []*Value{{Name: name, Data: binary.AppendUvarint(nil, uint64(level))}}}
-}
-
-// CheckLevel names the machines that are below a level. A node that does not answer counts only if the level was never reached.
-func (s *ClusterStatus) CheckLevel(level uint32) error {
-	var behind []string
-	for _, info := range s.Map.GetNodes() {
-		switch n := ByID(s.Nodes, info.Id); {
-		case n.GetClockMs() == 0 && s.Map.LevelReached() < level:
-			behind = append(behind, info.Name+" (which does not answer)")
-		case n.GetClockMs() != 0 && n.Level < level:
-			behind = append(behind, info.Name)
-		}
-	}
+// AnchorLevel is the lowest level that any node has heard from an anchor that it is connected to, or 0 if none is.
+func (s *ClusterStatus) AnchorLevel(name string) (level uint32) {
 	for _, n := range s.Nodes {
 		for _, a := range n.Anchors {
-			if a.Level != 0 && a.Level < level {
-				behind = append(behind, a.Name)
+			if a.Name == name && a.Level != 0 && (level == 0 || a.Level < level) {
+				level = a.Level
 			}
+		}
+	}
+	return level
+}
+
+// CheckLevel names the machines that are below a level, and those that may be: a silent node, unless the level was reached,
+// and a silent anchor that some node uses. A cluster that serves no clients waits for no silent machine.
+func (s *ClusterStatus) CheckLevel(level uint32) error {
+	var behind []string
+	check := func(name string, has uint32, mustAnswer bool) {
+		switch {
+		case has == 0 && mustAnswer && s.Map.ServesClients():
+			behind = append(behind, name+" (which does not answer)")
+		case has != 0 && has < level:
+			behind = append(behind, name)
+		}
+	}
+	for _, info := range s.Map.GetNodes() {
+		check(info.Name, ByID(s.Nodes, info.Id).GetLevel(), s.Map.LevelReached() < level)
+		for _, name := range info.Anchors {
+			check(name, s.AnchorLevel(name), true)
 		}
 	}
 	if len(behind) == 0 {

@@ -111,7 +111,7 @@ func TemplateOf(id pki.Identity) *pb.Enrolment {
 	return terms
 }
 
-// NeedsLevel4 reports whether a token has terms that a node of release 0.5 would not keep to.
+// NeedsLevel4 reports whether a token has terms that came with that feature level.
 func NeedsLevel4(token *pb.Token) bool {
 	return token.GetLabels() != "" || token.GetName() != "" || token.GetListed() != 0
 }

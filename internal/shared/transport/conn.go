@@ -232,6 +232,9 @@ func (c *Conn) Receive(m Incoming, limit int) error {
 // Received is the size of the last frame, which its message keeps in memory. It is for the receiver.
 func (c *Conn) Received() int { return int(binary.BigEndian.Uint32(c.length[:])) }
 
+// ErrOldRelease follows the name of a machine whose feature level is below pb.PreviousLevel.
+var ErrOldRelease = errors.New("runs a release before 0.6, which can't run beside this one: upgrade it")
+
 // ReceiveHello reads the peer's first frame. It refuses a machine that is too old, so no other code need allow for one.
 func (c *Conn) ReceiveHello() (*pb.Hello, error) {
 	hello := new(pb.Hello)
@@ -248,7 +251,7 @@ func (c *Conn) ReceiveHello() (*pb.Hello, error) {
 		return nil, fmt.Errorf("%w: %s", ErrRefused, hello.Refusal)
 	}
 	if role := c.Peer().Role; (role == pki.Node || role == pki.Anchor) && hello.Level < pb.PreviousLevel {
-		return nil, fmt.Errorf("%w: %s runs a release before 0.5, which can't run beside this one: upgrade it", ErrProtocol, c.Peer().Name)
+		return nil, fmt.Errorf("%w: %s %w", ErrProtocol, c.Peer().Name, ErrOldRelease)
 	}
 	return hello, nil
 }

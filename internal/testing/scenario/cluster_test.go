@@ -161,7 +161,7 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 			TuneStore: s.tuneStore,
 			NewPoller: s.NewPoller,
 
-			RecordsNoNames: !c.recordsNames, StaysAtOldLevel: !c.raisesLevel,
+			RecordsNoNames: !c.recordsNames, ServesOldLevels: !c.raisesLevel,
 		})
 	}
 }

@@ -77,8 +77,8 @@ func TestAReplicaGivesNoCountOfCommitsUntilItHasReplayedItsLog(t *testing.T) {
 	must.Equal(t, fmt.Sprint(commitCounts(c.nodes...)), "[3 3 3]")
 }
 
-func TestAShardGivesNoCountOfCommitsAtThePreviousLevel(t *testing.T) {
-	c := newCluster(t, atPreviousLevel)
+func TestAShardGivesNoCountOfCommitsBelowLevel4(t *testing.T) {
+	c := newCluster(t, beingUpgraded)
 	c.ends(c.newClient().put("v1"), "v1")
 	must.Equal(t, fmt.Sprint(commitCounts(c.nodes...)), "[- - -]")
 }

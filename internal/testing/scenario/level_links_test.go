@@ -24,7 +24,7 @@ func TestConnectionsFromBeforeTheLevelWasInUseAreClosed(t *testing.T) {
 		for _, other := range c.nodes[:2] {
 			p.Go(func() {
 				stream := must.Get(p.Dial(context.Background(), other.Name, pki.Node, patience))
-				hello := must.Get((&pb.Hello{WireFormat: transport.Format, Purpose: pb.Hello_RAFT_LEVEL_3, Level: pb.PreviousLevel}).MarshalVT())
+				hello := must.Get((&pb.Hello{WireFormat: transport.Format, Purpose: pb.Hello_RAFT_LEVEL_4, Level: pb.PreviousLevel}).MarshalVT())
 				must.Get(stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(hello))), hello...)))
 				fromOld++
 				_, _ = io.Copy(io.Discard, stream)
@@ -34,7 +34,7 @@ func TestConnectionsFromBeforeTheLevelWasInUseAreClosed(t *testing.T) {
 		_ = p.Listen(c.c.Name).Serve(func(stream transport.Stream) {
 			conn := transport.NewConn(p, stream, new(pb.Hello))
 			defer conn.Close()
-			if hello, err := conn.ReceiveHello(); err != nil || hello.Purpose != pb.Hello_RAFT_LEVEL_3 {
+			if hello, err := conn.ReceiveHello(); err != nil || hello.Purpose != pb.Hello_RAFT_LEVEL_4 {
 				return
 			}
 			toOld++

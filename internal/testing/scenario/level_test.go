@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -40,13 +39,15 @@ func (c *cluster) useLevel() (err error) {
 	return err
 }
 
-// raise starts the nodes again as they are outside tests, where they serve no level below the previous release's.
+// raise starts the nodes again as they are outside tests, where they serve no client at an old level, and finishes the upgrade.
 func (c *cluster) raise() {
 	each(c.nodes, (*server).kill)
 	c.raisesLevel = true
 	each(c.nodes, (*server).start)
 	c.RunFor(patience)
-	must.Equal(c.t, c.currentMap().LevelInUse(), pb.PreviousLevel)
+	must.Equal(c.t, c.currentMap().LevelInUse(), pb.AdminsLevel)
+	must.Do(c.useLevel())
+	c.RunFor(time.Second)
 }
 
 func (c *cluster) currentMap() *pb.ClusterMap {
@@ -79,43 +80,43 @@ func (s *server) downgrade() (dialed map[pb.Hello_Purpose]bool) {
 }
 
 func TestAnOldLevelIsRaisedWithoutANodeThatIsDown(t *testing.T) {
-	for name, values := range map[string][]*pb.Value{"no level on record": nil, "level 1": pb.LevelValues(1), "level 2": pb.LevelValues(2)} {
+	for name, values := range map[string][]*pb.Value{"no level on record": nil, "level 1": pb.LevelValues(1), "level 2": pb.LevelValues(2), "level 3": pb.LevelValues(3)} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, func(m *pb.ClusterMap) { m.Values = values })
 			c.fill(1, 2)
 			each(c.nodes, (*server).kill)
 			c.raisesLevel = true
 			each(c.nodes[:2], (*server).start)
+			c.anchors[2].kill()
 			c.RunFor(patience)
-			must.Equal(t, c.currentMap().LevelInUse(), pb.PreviousLevel)
+			must.Equal(t, c.currentMap().LevelInUse(), pb.AdminsLevel)
+			must.Do(c.useLevel())
+			c.RunFor(time.Second)
 			c.holds(2)
 			c.c.start()
 			c.RunFor(patience)
-			must.Do(c.useLevel())
+			c.a.kill()
 			c.fill(3, 4)
 		})
 	}
 }
 
-// Node c stands for one of release 0.5 whose cluster's last upgrade was never finished. Such a leader would not raise the level.
-func TestANodeSaysThatTheLastUpgradeWasNeverFinished(t *testing.T) {
-	c := newCluster(t, func(m *pb.ClusterMap) { m.Values = pb.LevelValues(pb.Level2) })
-	each(c.nodes, (*server).kill)
-	c.raisesLevel = true
-	c.a.start()
-	c.c.process = c.c.Start(c.c.identity, func(p *machine.Process) {
-		for host.Sleep(p.Context(), p, time.Second) {
-			if conn, err := transport.DialMachine(p.Context(), p, p, c.a.address(), c.a.identity, pb.Hello_RAFT_LEVEL_2, patience); err == nil {
-				conn.Linger(p.Context())
-			}
-		}
-	})
+// Node c stands for one of release 0.6 whose cluster's last upgrade was never finished. It would serve clients at that level.
+func TestNoEarlierReleaseSharesAnOldCluster(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) { m.Values = pb.LevelValues(pb.Level3) })
+	dialed := c.c.downgrade()
+	must.Equal(t, dialed[pb.Hello_RAFT_BELOW_LEVEL_4] && !dialed[pb.Hello_RAFT_LEVEL_4], true)
+	must.Fail(t, c.useLevel(), "upgrade c")
+}
+
+func TestLevelWaitsForAnAnchorThatIsDown(t *testing.T) {
+	c := newCluster(t, atPreviousLevel)
+	c.anchors[2].kill()
 	c.RunFor(patience)
-	says := func() bool { return strings.Contains(fmt.Sprint(c.newStatus().Problems()), "run 0.5's finish-upgrade") }
-	must.Equal(t, says(), true)
-	c.b.start()
+	must.Fail(t, c.useLevel(), "upgrade "+c.anchors[2].identity.Name+" (which does not answer)")
+	c.anchors[2].start()
 	c.RunFor(patience)
-	must.Equal(t, says(), false)
+	must.Do(c.useLevel())
 }
 
 func TestLevelWaitsForEveryNode(t *testing.T) {
@@ -150,10 +151,10 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 	must.Do(c.useLevel())
 	c.RunFor(time.Second)
 	dialed := c.c.downgrade()
-	must.Equal(t, dialed[pb.Hello_RAFT] && !dialed[pb.Hello_RAFT_LEVEL_3], true)
+	must.Equal(t, dialed[pb.Hello_RAFT] && !dialed[pb.Hello_RAFT_LEVEL_4], true)
 	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
 	officer := c.newClientOf([]string{"a"}, adminID, c.NewDisk("state")) // The stand-in for c answers every call alike.
-	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 3, and the cluster uses level 4")
+	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 4, and the cluster uses level 5")
 
 	ping := &pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}}
 	must.Equal(t, c.askAtLevel(c.c.identity, pb.PreviousLevel, ping) == nil, true)
@@ -180,7 +181,7 @@ func (c *cluster) askAtLevel(who pki.Identity, level uint32, request *pb.Request
 	return reply
 }
 
-// The protocol lets a client name no level, and the TypeScript client of release 0.5 names level 1.
+// The protocol lets a client name no level, and the TypeScript client names level 1.
 func TestOnlyMachinesAndAdminsAreRefusedByTheirLevel(t *testing.T) {
 	c := newCluster(t, atPreviousLevel)
 	c.fill(1, 1)
@@ -189,7 +190,7 @@ func TestOnlyMachinesAndAdminsAreRefusedByTheirLevel(t *testing.T) {
 			must.Equal(t, len(c.askAtLevel(who, level, readRequest()).GetProofs()), 1)
 		}
 		must.Fail(t, link.StatusError(c.askAtLevel(adminID, level, statusRequest())), "upgrade the ledgerlock command")
-		must.Fail(t, link.StatusError(c.askAtLevel(c.c.identity, level, readRequest())), "runs a release before 0.5")
+		must.Fail(t, link.StatusError(c.askAtLevel(c.c.identity, level, readRequest())), "runs a release before 0.6")
 	}
 }
 
@@ -200,10 +201,17 @@ func TestNoClientIsServedUntilAnOldLevelIsRaised(t *testing.T) {
 	c.raisesLevel = true
 	each(c.nodes[1:], (*server).start) // They are a majority of the shard, and lack the control group.
 	c.RunFor(patience)
-	must.Fail(t, link.StatusError(c.send(applianceID, c.b, readRequest()).wait()), "raise its feature level")
+	must.Fail(t, link.StatusError(c.send(applianceID, c.b, readRequest()).wait()), "finish-upgrade")
 	must.Equal(t, len(c.send(adminID, c.b, statusRequest()).wait().ClusterStatus.GetNodes()), len(c.nodes))
 	c.a.start()
 	c.RunFor(patience)
+	must.Fail(t, link.StatusError(c.send(applianceID, c.b, readRequest()).wait()), "finish-upgrade")
+	must.Equal(t, len(c.send(adminID, c.b, readRequest()).wait().GetProofs()), 1)
+	officer := c.officer()
+	status := get(officer, officer.Admin().Status)
+	must.Equal(t, !status.Healthy() && strings.Contains(fmt.Sprint(status.Faults()), "finish-upgrade"), true)
+	must.Do(c.useLevel())
+	c.RunFor(time.Second)
 	c.holds(1)
 }
 

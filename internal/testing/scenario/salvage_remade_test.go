@@ -302,25 +302,6 @@ func TestASalvageGivesNoWrongHeadWhateverItHasLost(t *testing.T) {
 	}
 }
 
-func TestALossFromASourceWithDoubtfulHeadsWaitsForTheUpgrade(t *testing.T) {
-	c := newChronicle(t, controlOnA, atPreviousLevel)
-	c.put(17)
-	pieces := [][]byte{inRecord(c.verdicts[17].Receipt), c.ciphertext(17), c.headRow(17)}
-	c.stopWithShortLogs()
-	for _, piece := range pieces {
-		c.a.rotInStore(piece)
-	}
-	c.b.data, c.c.data = c.empty(), c.empty()
-	each(c.servers(), (*server).start)
-	c.RunFor(time.Minute)
-	d := c.newDesk()
-	d.salvage(1)
-	must.Fail(t, d.acceptLoss(), "finish-upgrade")
-	must.Do(c.useLevel())
-	must.Do(d.acceptLoss())
-	must.Equal(t, slices.Contains(c.doubted(), 17), true)
-}
-
 func TestTheFleetsStatusVouchesForNoDoubtfulHead(t *testing.T) {
 	c, left, _ := withAHeadPutBack(t)
 	c.switchTo(c.writeFolders(left, left.backUp(true)))

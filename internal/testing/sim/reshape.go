@@ -210,7 +210,7 @@ func (a reshaper) removeNode() {
 // cancelRemoval tries to keep a node whose replicas may be moving. The map must say whether that has worked.
 func (a reshaper) cancelRemoval(m *member) {
 	host.Sleep(context.Background(), a.process, a.elections(0.01, 3))
-	wasRaised := a.current.LevelInUse() >= pb.PreviousLevel
+	wasRaised := a.current.LevelInUse() >= pb.AdminsLevel
 	if kept := a.change(&pb.MapChange{KeepNode: m.Name}); kept && wasRaised {
 		if n := a.current.NodeNamed(m.Name); n == nil || n.Leaving {
 			a.failf("the removal of %s was cancelled, and goes on", m.Name)

@@ -35,8 +35,8 @@ type shape struct {
 	withoutUDP                 float64 // the share of appliances that datagrams don't reach
 	hasSites                   bool
 	leaderZone                 string
-	firstLevel                 uint32        // The cluster raises one that is below the previous release's.
-	neverFinished              bool          // No admin finishes the upgrade.
+	firstLevel                 uint32        // Below the previous release's, clients wait until an admin has finished the upgrade.
+	neverFinished              bool          // No admin finishes an upgrade from the previous release's level.
 	anchorsRemember            bool          // through a restart of their processes
 	keepHistory                time.Duration // the history retention; 0 is for ever
 }
@@ -77,10 +77,12 @@ func (s *sim) drawShape() {
 // levelFor turns a draw between 0 and 1 into the feature level that a cluster starts at.
 func levelFor(draw float64) uint32 {
 	switch {
-	case draw < 0.05:
-		return 1
+	case draw < 0.04:
+		return pb.Level1
+	case draw < 0.07:
+		return pb.Level2
 	case draw < 0.1:
-		return 2
+		return pb.Level3
 	case draw < 0.4:
 		return pb.PreviousLevel
 	}

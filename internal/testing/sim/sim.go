@@ -109,6 +109,7 @@ func (s *sim) begin() {
 	s.drawPaths()
 	s.startWatchers()
 	s.startWarden()
+	s.startUpgrader()
 	for _, m := range s.members() {
 		s.startAfter(m.programs[0], s.Between(time.Microsecond, s.election/2))
 	}

@@ -77,7 +77,7 @@ func (s *sim) tap(out *machine.Pipe) {
 		switch at := (scene{dialer, listener, out}); l.purpose {
 		case pb.Hello_ANCHOR:
 			s.anchorRequest(at, l, decode[pb.AnchorRequest](s, frame))
-		case pb.Hello_RAFT, pb.Hello_RAFT_LEVEL_3:
+		case pb.Hello_RAFT, pb.Hello_RAFT_LEVEL_4, pb.Hello_RAFT_BELOW_LEVEL_4:
 			s.raftFrame(at, frame)
 		case pb.Hello_TRANSFER:
 			s.transferRequest(at, l, decode[pb.TransferRequest](s, frame))
@@ -103,7 +103,7 @@ func (s *sim) tap(out *machine.Pipe) {
 			s.reply(at, decode[pb.Reply](s, frame))
 		case pb.Hello_MAP:
 			s.sawMap(decode[pb.MapNews](s, frame).Map)
-		case pb.Hello_RAFT, pb.Hello_RAFT_LEVEL_3: // only the answers to pings
+		case pb.Hello_RAFT, pb.Hello_RAFT_LEVEL_4, pb.Hello_RAFT_BELOW_LEVEL_4: // only the answers to pings
 		}
 	})
 }

@@ -264,6 +264,21 @@ func (s *sim) startAdmin() {
 	})
 }
 
+// startUpgrader finishes the upgrade of a cluster that serves no client until then.
+func (s *sim) startUpgrader() {
+	if s.cluster.ServesClients() {
+		return
+	}
+	s.startAsAdmin("upgrader", func(c *caller) {
+		for host.Sleep(c.process.Context(), c.process, s.elections(0.5, 4)) && !s.current.ServesClients() {
+			c.within(s.elections(10, 20), func(ctx context.Context) {
+				_, err := c.library.Admin().FinishUpgrade(ctx)
+				s.note("old clusters upgraded", "error", err)
+			})
+		}
+	})
+}
+
 // startAsAdmin runs a client on a machine that no fault strikes.
 func (s *sim) startAsAdmin(name string, main func(*caller)) *machine.Process {
 	id := pki.Identity{Role: pki.Admin, Name: name}
