@@ -265,7 +265,7 @@ func TestAChangeOfTheRootKeyReplacesTheKeysThatTheOldOneWrapped(t *testing.T) {
 
 func TestARestoreFromBeforeTheUpgradeFindsTheRecord(t *testing.T) {
 	t.Parallel()
-	released, _ := buildPreviousRelease(t)
+	released, _ := buildRelease(t, releaseBeforeRecord)
 	dir, installed, backup, record := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock"), t.TempDir(), t.TempDir()
 	old := newShell(t, filepath.Join(dir, profile.AdminFile)).using(released)
 	old.run(ok, "init", "--dir", dir, "--nodes", "1", "--anchors", "1")
@@ -281,7 +281,7 @@ func TestARestoreFromBeforeTheUpgradeFindsTheRecord(t *testing.T) {
 	c.each(c.Machines(), c.Stop)
 	c.each(c.Machines(), c.restart)
 	first := newShell(t, old.profile)
-	first.run(ok, "status", "--wait", patience.String())
+	c.servesAdmins()
 	first.run(ok, "finish-upgrade", "--record", record, "--timeout", patience.String())
 	first.makesToken().refuses("waiting", "in use")
 

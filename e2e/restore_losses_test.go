@@ -1,8 +1,8 @@
 package e2e
 
 import (
-	"slices"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"

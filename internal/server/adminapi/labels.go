@@ -13,12 +13,10 @@ import (
 func (a *API) ServeLabels(c *call.Call) {
 	a.UnlessRevoked(c, func(c *call.Call) {
 		a.changeAccess(c, new(pb.ControlCall), func() {
-			if a.hasLevel4(c, "labels") {
-				v := a.Access.View()
-				page := labelPage(v.Table, c.Request.GetLabels())
-				page.Number = v.State.GetNumber()
-				c.Answer(&pb.Reply{Labels: page})
-			}
+			v := a.Access.View()
+			page := labelPage(v.Table, c.Request.GetLabels())
+			page.Number = v.State.GetNumber()
+			c.Answer(&pb.Reply{Labels: page})
 		})
 	})
 }
