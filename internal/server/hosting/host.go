@@ -77,6 +77,7 @@ type Host struct {
 	evidence atomic.Pointer[pb.NodeEvidence]
 	salvage
 	leftovers leftovers
+	keeper    *wal.Guard // This keeps the segments of the stores that no replica uses (keep.go).
 	purge     purge
 
 	// These belong to the goroutine of Run.
@@ -89,7 +90,7 @@ type Host struct {
 func New(c Config) *Host {
 	return &Host{
 		Config: c, background: background.NewShare(c.Runtime, c.Election, c.Log.WriteTime), planting: host.NewSemaphore(c.Runtime, storesAtOnce),
-		learned: c.Runtime.NewSignal(), checkAsked: c.Runtime.NewSignal(), salvage: salvage{sought: c.Runtime.NewSignal()},
+		learned: c.Runtime.NewSignal(), checkAsked: c.Runtime.NewSignal(), salvage: salvage{sought: c.Runtime.NewSignal()}, keeper: c.WAL.Guard(),
 	}
 }
 
@@ -119,6 +120,7 @@ type hosted struct {
 	first            *pb.Promise // This names it.
 	shard            *shard.Shard
 	log              *wal.Record // This is what the node's log held for it at the start. It is nil once it has opened.
+	unopened         *wal.Guard  // This keeps the segments for as long as its store does not open.
 	stop             context.CancelFunc
 	goroutines       *host.Group
 }
@@ -234,7 +236,8 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 		if g := rep.shard; goes(rep) {
 			h.Logger.Info("deleted a replica", "shard", g.Id)
 			g.SetReplica(nil)
-			h.WAL.Pins(keeper).PinAll() // They stay until discardStores has decided.
+			h.keeper.KeepAll() // They stay until discardStores has decided.
+			rep.unopened.Release()
 			h.WAL.Drop(g.Id)
 		}
 	}
@@ -259,6 +262,7 @@ func (h *Host) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record
 	for _, promise := range promises {
 		if !slices.ContainsFunc(h.replicas, func(rep *hosted) bool { return rep.first.Shard == promise.Shard }) {
 			rep := &hosted{first: promise, shard: shard.Of(h.Router.GroupFor(promise)), log: logs[promise.Shard], goroutines: host.NewGroup(h.Runtime)}
+			rep.unopened = h.WAL.Guard()
 			h.replicas = append(h.replicas, rep)
 			h.noteChild(promise)
 		}
@@ -271,13 +275,14 @@ func (h *Host) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record
 	}
 }
 
-// openHosted opens a replica. A store that does not open may point into any segment, so they all stay until the next start.
+// openHosted opens a replica. A store that does not open may point into any segment, so they all stay until it does.
 func (h *Host) openHosted(rep *hosted) error {
 	r, err := replica.Open(h.replicaConfig(rep.shard, rep.first), rep.first, rep.log)
 	if err != nil {
-		h.WAL.Pins(rep.first.Shard).PinAll()
+		rep.unopened.KeepAll()
 		return err
 	}
+	rep.unopened.Release()
 	rep.Replica, rep.log = r, nil
 	rep.shard.SetReplica(r)
 	return nil

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -22,12 +21,8 @@ import (
 // whose loss was accepted may hold the last copy of something, and so may a damaged one. Those stay until an operator
 // deletes them, and so do the segments that they may point into. A directory with a name of another form is an operator's.
 
-const (
-	// keeper takes the place of a shard in pinning those segments.
-	keeper = math.MaxUint32
-	// keptFile, in a store that is kept, names the log's newest segment when the store was last in use.
-	keptFile = "KEPT"
-)
+// keptFile, in a store that is kept, names the log's newest segment when the store was last in use.
+const keptFile = "KEPT"
 
 // discardStores deletes or keeps the stores that no promise is about. No replica will ever use them,
 // so a failure is only logged, and the next change of the map tries again.
@@ -40,8 +35,8 @@ func (h *Host) discardStores(promises []*pb.Promise) {
 func (h *Host) sortStores(promises []*pb.Promise) error {
 	h.leftovers.sorting.Lock()
 	defer h.leftovers.sorting.Unlock()
-	m, pins := h.Map(), h.WAL.Pins(keeper)
-	pins.PinAll() // They stay until it is known which may go.
+	m := h.Map()
+	h.keeper.KeepAll() // They stay until it is known which may go.
 	names, err := h.StoreFS.List(h.StoreDir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -77,7 +72,9 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 	}
 	h.leftovers.doubt(doubted)
 	h.unused.Store(&unused)
-	pins.UnpinAllBut(func(id wal.SegmentID) bool { return h.undecided || id.Compare(newest) <= 0 })
+	if !h.undecided {
+		h.keeper.KeepThrough(newest)
+	}
 	return failure
 }
 
@@ -93,11 +90,11 @@ func (h *Host) deleteStore(name string) error {
 	return nil
 }
 
-// keepReplaced pins the segments of a store that a replica has just replaced and kept, until sortStores has seen that store.
+// keepReplaced keeps the segments of a store that a replica has just replaced and kept, until sortStores has seen that store.
 func (h *Host) keepReplaced() {
 	h.leftovers.sorting.Lock()
 	defer h.leftovers.sorting.Unlock()
-	h.WAL.Pins(keeper).PinAll()
+	h.keeper.KeepAll()
 	h.leftovers.noteUnsorted()
 	h.learned.Notify()
 }
@@ -108,9 +105,7 @@ func (h *Host) keep(dir string) (newest wal.SegmentID) {
 	if id, marked := h.keptUntil(dir); marked {
 		return id
 	}
-	if segments := h.WAL.Segments(); len(segments) > 0 {
-		newest = segments[len(segments)-1]
-	}
+	newest = h.WAL.Newest()
 	if f, err := h.StoreFS.Create(h.StoreFS.PathJoin(dir, keptFile), vfs.WriteCategoryUnspecified); err == nil {
 		_, _ = f.Write([]byte(newest.String()))
 		_ = f.Close()

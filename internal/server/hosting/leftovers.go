@@ -19,7 +19,7 @@ const reviewEvery = 10
 
 // leftovers are the stores of replicas that have gone, by name.
 type leftovers struct {
-	sorting  sync.Mutex // Whoever changes the keeper's pins holds this. It is taken before mu.
+	sorting  sync.Mutex // Whoever changes Host.keeper holds this. It is taken before mu.
 	mu       sync.Mutex
 	unsorted bool              // There is a new one, which is neither doubted nor freed yet.
 	doubted  map[string]uint32 // These may be needed by that shard. The map is replaced, and never changed.

@@ -97,7 +97,7 @@ func (c *checkpointer) checkpointIfDue() {
 		c.catchUp.keepSegments()
 		write := c.state.Checkpoint()
 		c.inBackground(write)
-	case c.mayKeepUp(now) && c.beginUpkeep(now):
+	case c.mayKeepUp(now) && c.beginUpkeep():
 	case now >= c.nextCollect:
 		// A store follows a retention only once that is durable, and whoever has just set one may be waiting for the space.
 		if contents := c.state.Retention().Contents; contents != c.contents {
@@ -157,7 +157,7 @@ func (r *Replica) tidy(write func() error) error {
 func (c *checkpointer) checkpointed(done *checkpoint) error {
 	c.checkpointing = false
 	if done.upkept != nil {
-		c.noteUpkeep(*done.upkept, done.took)
+		c.upkeep.note(c.env, *done.upkept, done.took)
 		return done.err
 	}
 	c.nextCollect = c.elections(collectEvery)

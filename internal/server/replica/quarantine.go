@@ -27,7 +27,9 @@ const (
 )
 
 type damage struct {
-	retained   retained
+	retained retained
+	// strayPins says that the store has been opened again, so the shard may pin segments that the store has no rows for.
+	strayPins  bool
 	unreadable string        // This says why the store of a replica that is being salvaged does not open.
 	former     *Former       // This is set in a replica that has been deleted, and is only being salvaged.
 	blockedAt  uint64        // The store could not apply this entry, and could not be replaced. Otherwise it is 0.
@@ -111,6 +113,7 @@ func (r *Replica) holdSegments() {
 func (r *Replica) reopenUncompacted(cause error) error {
 	r.Logger.Error("going on without compactions, since they meet damage and the quorum needs this store", "error", cause)
 	r.Close()
+	r.strayPins = true
 	c := r.Store
 	c.Uncompacted = true
 	if err := r.openAs(c); err != nil {
@@ -181,12 +184,12 @@ func (r *Replica) reinstate() error {
 	return r.orReplace(r.openInPlace())
 }
 
-// dropQuarantined deletes the damaged store, once another has taken its place.
+// dropQuarantined deletes the damaged store, once another has taken its place, and lets go of the segments that the store does not need.
 func (r *Replica) dropQuarantined() error {
-	if r.retained == retainsNothing {
+	if r.retained == retainsNothing && !r.strayPins {
 		return nil
 	}
-	r.retained = retainsNothing
+	r.retained, r.strayPins = retainsNothing, false
 	return r.store.Load().DropQuarantined(r.Store)
 }
 

@@ -65,7 +65,7 @@ type repairTarget interface {
 	setCondition(problem string, copying *uint64) (changed bool)
 
 	currentStore() *store.Store
-	collectMeanwhile() (more bool, err error)
+	choresMeanwhile(*upkeep) (more bool, err error)
 	dueReplacement() error
 	finishCopy(*store.Import, *pb.Offer) error
 

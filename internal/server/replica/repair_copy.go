@@ -23,10 +23,13 @@ const (
 	maxRounds  = 8
 )
 
+// caughtUp reports whether a copy is as close to its source as rounds will bring it. Each reads all heads, so under load none may be small.
+func (r *repairer) caughtUp(rounds int) bool { return r.copied < smallRound || rounds >= maxRounds }
+
 // copyFrom is repairFrom, in rounds.
 func (r *repairer) copyFrom(ctx context.Context, node uint32) error {
 	for round := 1; ; round++ {
-		if err := r.repairFrom(ctx, node); err != nil || r.copied < smallRound || round == maxRounds {
+		if err := r.repairFrom(ctx, node); err != nil || r.caughtUp(round) {
 			return err
 		}
 	}

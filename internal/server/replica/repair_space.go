@@ -78,6 +78,7 @@ func (r *repairer) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Of
 	// Under a standing retention the sources always sweep on. So a copy that never fits rests longer after each attempt.
 	askAt := r.elections(askSweptEvery) + time.Duration(min(r.restarts, maxRestartRest))*r.worked
 	defer r.awaitsRoom.Store(false)
+	chores := upkeep{job: r.Background.NewJob()}
 	for !r.fitsRows(log, size, held) {
 		r.awaitsRoom.Store(true)
 		if err := r.replica.dueReplacement(); err != nil {
@@ -86,13 +87,15 @@ func (r *repairer) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Of
 		if r.setProblem(fmt.Sprint(r.condition(), ": its copy waits for disk space")) {
 			r.Logger.Warn("a copy waits for disk space")
 		}
-		collecting, err := r.replica.collectMeanwhile()
+		collecting, err := r.replica.choresMeanwhile(&chores)
 		if err != nil {
 			return err
 		}
 		pause := r.ElectionTimeout
 		if collecting {
 			pause = time.Millisecond
+		} else if chores.advanced {
+			pause = max(chores.notBefore-r.Runtime.Elapsed(), time.Millisecond)
 		} else if r.Runtime.Elapsed() >= askAt && !r.copyingSeed && r.fitsCheckpoint(0) { // A seed never shrinks.
 			if r.sourcesSwept(ctx) > r.leastSwept {
 				return r.restartCopy(rows)
@@ -115,17 +118,6 @@ func (r *repairer) awaitMeasurement(ctx context.Context, size int) {
 		r.measured, r.unmeasured = disk, 0
 	}
 	r.unmeasured += int64(size)
-}
-
-// collectMeanwhile takes a step of collection in the replica's own store, and reports whether more may be due.
-func (r *Replica) collectMeanwhile() (bool, error) {
-	s := r.store.Load()
-	// A sweep would let go of segments that a replica with a damaged disk still holds.
-	if r.retained != retainsNothing || !r.advise(s) || !r.fitsCheckpoint(0) {
-		return false, nil
-	}
-	err := r.tidy(s.Collect)
-	return s.Collecting(), err
 }
 
 // sourcesSwept returns the furthest position up to which a source of this replica has swept its contents.

@@ -16,7 +16,7 @@ import (
 // a stale replica repairs itself, from a peer that is initialized, or from the parent, whose offer is the log of that one entry.
 
 // inheritRounds is how often a replica asks one of its parent's before it looks at the other sources again.
-const inheritRounds = 16
+const inheritRounds = 2 * maxRounds
 
 var errUninitialized = errors.New("the split has not happened yet")
 
@@ -48,12 +48,13 @@ func (r *repairer) inherit(ctx context.Context, node uint32) error {
 		return sourceError{errors.New("this node's map lacks the shard")}
 	}
 	child := &pb.ShardInfo{Id: r.shard, First: shard.First, Last: shard.AsMade().Last}
-	ready := false
-	for range inheritRounds {
+	ready := r.ready && r.replica.currentStore().Stored().Index > 0
+	for round := 1; round <= inheritRounds; round++ {
 		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: child, Ready: ready, Unhurried: !ready}); err != nil || !r.replica.uninitialized() {
 			return err
 		}
-		if ready = r.copied < smallRound; ready {
+		ready = ready || r.caughtUp(round)
+		if ready {
 			r.ready = true
 			r.Ready(r.id)
 		}

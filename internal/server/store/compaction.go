@@ -41,8 +41,15 @@ func (c *compactions) await(f func() error) error {
 // compact gives back the space of the rows that were dropped between two keys.
 // It gives up once a flush or a compaction has failed, since Pebble may retry that one for ever, ahead of this one.
 // It returns pebblefs.ErrPutOff if the disk has no room for it now.
-func (d *db) compact(p *pebble.DB, from, to []byte) error {
-	err := d.compactions.await(func() error { return p.Compact(d.sound, from, to, true) })
+func (d *db) compact(p *pebble.DB, from, to []byte) error { return d.compactRange(p, from, to, true) }
+
+// compactAsOne is like compact, but has all tables of the range in one compaction, even those that don't overlap.
+func (d *db) compactAsOne(p *pebble.DB, from, to []byte) error {
+	return d.compactRange(p, from, to, false)
+}
+
+func (d *db) compactRange(p *pebble.DB, from, to []byte, inParts bool) error {
+	err := d.compactions.await(func() error { return p.Compact(d.sound, from, to, inParts) })
 	if errors.Is(err, context.Canceled) {
 		return d.pastFailure()
 	}

@@ -92,6 +92,7 @@ type db struct {
 
 	snapshots sync.Map // The keys are the open snapshots.
 
+	tables tableTotals
 	ranges atomic.Pointer[tableRanges]
 
 	// These belong to whoever writes:
@@ -128,6 +129,8 @@ func openDB(c Config) (*db, error) {
 		L0CompactionThreshold: 8,
 		// It also rewrites all milestones in the level below, so that level is kept small.
 		LBaseMaxBytes: 8 << 20,
+		// Each checkpoint adds to the manifest, and a start reads all of it. Pebble lets it grow further if the tables are many.
+		MaxManifestFileSize: 4 << 20,
 	}
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, endOfFile(start), nil
@@ -143,6 +146,7 @@ func openDB(c Config) (*db, error) {
 	options.DisableAutomaticCompactions = options.DisableAutomaticCompactions || c.Uncompacted
 	// Only from these statistics does Pebble know that a few small deletions would free much space.
 	options.DisableTableStats = options.DisableAutomaticCompactions
+	options.AddEventListener(d.tables.listener())
 	options.EnsureDefaults()
 	d.options, d.dir, d.bulk = options, c.Dir, c.Bulk
 	if !options.ReadOnly {
@@ -158,6 +162,7 @@ func openDB(c Config) (*db, error) {
 		return nil, classify(err)
 	}
 	d.sparing.ReleaseListed(d.pebble)
+	_, _ = d.listTables(d.pebble) // A store whose size can't be read counts as empty.
 	return d, nil
 }
 

@@ -197,6 +197,12 @@ func (s *pinSet) leave(stretches []stretch) ([]Chunk, error) {
 // needsWeighing reports whether the pin's weight should be read from its pointers now. No row has it, so each start does that once.
 func (s *pinSet) needsWeighing(p pin) bool { return !p.weighed && s.elapsed() >= p.weighAt }
 
+// weighingDue reports whether any pin needs that.
+func (s *pinSet) weighingDue() bool {
+	s.allWeighed = s.allWeighed || !slices.ContainsFunc(s.pins, func(p pin) bool { return !p.weighed })
+	return !s.allWeighed && slices.ContainsFunc(s.pins, s.needsWeighing)
+}
+
 // weigh takes one step through those pins.
 func (s *pinSet) weigh() error {
 	return s.db.lookUp(func(p *pebble.DB) error {
@@ -228,7 +234,7 @@ func (s *pinSet) unweigh(segment wal.SegmentID) *pin {
 	if !pinned {
 		return nil
 	}
-	s.pins[i].weighed = false
+	s.pins[i].weighed, s.allWeighed = false, false
 	s.log.Unweigh(segment)
 	return &s.pins[i]
 }

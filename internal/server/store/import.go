@@ -23,6 +23,8 @@ type Import struct {
 	gathered gatherer           // No other row needs these contents before Finish.
 	progress *pb.Progress
 	swept    []position // This says how far each source has swept.
+	// amidLeftovers says that it began in an empty store, but for contents that an earlier copy had brought.
+	amidLeftovers bool
 	*sources
 }
 
@@ -35,6 +37,7 @@ type sources struct {
 // Import starts an import.
 func (s *Store) Import() *Import {
 	im := &Import{store: s, sources: new(sources), gathered: gatherer{db: s.db}}
+	im.amidLeftovers = s.Stored().Index == 0 && s.HasLeftovers()
 	if s.lastImport != nil {
 		s.lastImport.next = im.sources
 	}
@@ -113,8 +116,9 @@ func (im *Import) Finish(at Point) error {
 			return err
 		}
 		// An empty store has no contents of its own to drop. Sweeping all that it has copied would only hold up what is new.
+		// But the sources may have dropped what other copies have brought, and only a sweep from the start finds that.
 		var swept position
-		if im.store.Stored().Index == 0 && len(im.swept) > 0 {
+		if alone := !im.amidLeftovers && im.next == nil; alone && im.store.Stored().Index == 0 && len(im.swept) > 0 {
 			// A parent goes on sweeping after a split, at positions that its child will use for other entries.
 			swept = min(slices.Min(im.swept), firstOf(at.Index+1))
 			setPosition(b, sweptRow, swept)
@@ -163,6 +167,7 @@ func (im *Import) Abandon() error {
 	from, to := firstOf(s.Stored().Index+1).key(contentsRow), []byte{contentsRow + 1}
 	*im = *s.Import()
 	err := s.db.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error { return b.DeleteRange(from, to, nil) })
+	im.amidLeftovers = im.amidLeftovers && err != nil
 	if err != nil || s.db.options.DisableAutomaticCompactions {
 		return err
 	}

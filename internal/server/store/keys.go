@@ -33,6 +33,7 @@ import (
 //	v locator version position   nothing: finds the receipt of a milestone
 //	w                            the revision of the root key for which the values have been purged (purge.go)
 //	x                            the last hash that the shard has kept, then the position up to which it has dropped the contents above that
+//	y                            the last key that the scrub reads of the kind of row that it is at
 //
 // A locator is an object's hash, which two objects can share; the record has the name.
 // Modified is the index of the entry that last changed the row.
@@ -60,6 +61,7 @@ const (
 	versionRow     = 'v'
 	purgedRow      = 'w'
 	splitOffRow    = 'x'
+	scrubLimitRow  = 'y'
 )
 
 // MaxRecords is the most records that one entry can make.
@@ -172,15 +174,16 @@ func endOfFile(key []byte) []byte {
 }
 
 // lastInFile returns the last kind of row that may share a file with one kind. Those whose keys only rise, and that are many,
-// have files of their own, which move down Pebble's levels without being rewritten. The others share, since each file costs an fsync.
+// have files of their own, which move down Pebble's levels without being rewritten, unless they are small (merge.go).
+// The others share, since each file costs an fsync.
 func lastInFile(kind byte) byte {
 	switch {
 	case kind < contentsRow:
 		return collectedRow
 	case sweptRow <= kind && kind <= objectRow:
 		return objectRow
-	case valueRow <= kind && kind <= splitOffRow:
-		return splitOffRow
+	case valueRow <= kind && kind <= scrubLimitRow:
+		return scrubLimitRow
 	}
 	return kind
 }

@@ -33,6 +33,8 @@ type pinSet struct {
 
 	pins     []pin // The oldest is first.
 	released []pin // An evacuation has released these, but a snapshot may still need them.
+	// allWeighed says that every pin is known to be weighed, so that nobody has to look.
+	allWeighed bool
 }
 
 // pinned reports whether a segment is, or has just become, the last of the pins.
@@ -86,7 +88,7 @@ func (s *pinSet) unpinReleased() {
 		return
 	}
 	for _, released := range s.released {
-		if !slices.ContainsFunc(s.pins, func(p pin) bool { return p.segment == released.segment }) {
+		if _, pinnedAgain := s.find(released.segment); !pinnedAgain {
 			s.log.Unpin(released.segment)
 		}
 	}

@@ -135,3 +135,36 @@ func TestPointersBeforeTheSweptPositionAreNotLeftDangling(t *testing.T) {
 	r.wait(2 * time.Minute)
 	r.hasContentsOfHead("head")
 }
+
+func TestARetentionDropsWhatAnInterruptedCopyHasBrought(t *testing.T) {
+	for _, order := range []string{"before the next begins", "while the next is under way"} {
+		source, r := newPointingRig(t), newPointingRig(t)
+		source.keepContentsFor(time.Minute)
+		source.writeVersions("o", 20, 1<<10)
+		source.checkpoint()
+		rows := r.Import()
+		interrupted := r.Import()
+		take := func(rows *store.Import, frames int) store.Point {
+			snapshot := must.Get(source.Snapshot(0))
+			defer snapshot.Close()
+			for ; frames > 0 && !snapshot.Done(); frames-- {
+				must.Do(rows.Add(must.Get(snapshot.Next(16 << 10))))
+				rows.Took(snapshot.Progress(), snapshot.Index)
+			}
+			must.Do(rows.Flush())
+			return snapshot.Point
+		}
+		take(interrupted, 1)
+		source.wait(2 * time.Minute)
+		if order == "before the next begins" {
+			rows = r.Import()
+		}
+		must.Do(rows.Finish(take(rows, math.MaxInt)))
+		r.applied = source.applied
+		r.wait(2 * time.Minute)
+		r.hasContentsOfHead("o")
+		if _, contents := r.count(); contents != 1 {
+			t.Errorf("a copy that breaks off %s leaves the contents of %d versions", order, contents)
+		}
+	}
+}

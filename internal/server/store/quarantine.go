@@ -181,7 +181,7 @@ func (s *Store) DropQuarantined(c Config) error {
 	}
 	c.Log.UnpinAllBut(func(segment wal.SegmentID) bool {
 		_, pinned := s.find(segment)
-		return pinned
+		return pinned || slices.ContainsFunc(s.released, func(p pin) bool { return p.segment == segment })
 	})
 	return nil
 }

@@ -16,7 +16,11 @@ type Reading struct {
 }
 
 // BeginReading starts a Reading, which belongs to one goroutine.
-func (s *Store) BeginReading() *Reading { return &Reading{rows: scrubber{db: s.db, log: s.log}} }
+func (s *Store) BeginReading() *Reading {
+	r := &Reading{rows: scrubber{db: s.db, log: s.log}}
+	r.rows.scrubbed.Store(new(scrubPlace)) // The place that the store has saved is its own scrub's.
+	return r
+}
 
 // Step is like Scrub, but reads a whole table at once.
 func (r *Reading) Step(size int) (step Scrubbed, err error) {

@@ -18,14 +18,45 @@ import (
 
 // Old rows are rarely read, so damage could gather on every replica before any is noticed. A scrub reads them all.
 // Damaged contents are mended one by one, with a peer's (mend.go). Damage within Pebble takes a new store.
+//
+// Commits may add rows faster than a scrub reads them. So when it comes to a kind of row, it notes the last one, and leaves any
+// beyond that to the next scrub.
+
+// scrubPlace is where a scrub goes on.
+type scrubPlace struct {
+	key []byte
+	// limit is the last key to read of its kind. It counts only while the scrub is among those rows.
+	limit []byte
+}
+
+// passes reports whether a key is beyond the limit of its kind, and sets that limit if the key is the first of a kind.
+func (at *scrubPlace) passes(p *pebble.DB, key []byte) bool {
+	if len(at.limit) == 0 || at.limit[0] != key[0] {
+		at.limit = lastKeyOf(p, key[0])
+	}
+	return at.limit != nil && bytes.Compare(key, at.limit) > 0
+}
+
+// lastKeyOf returns the last key of a kind of row, or nil if that can't be read.
+func lastKeyOf(p *pebble.DB, kind byte) []byte {
+	rows, err := p.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
+	if err != nil {
+		return nil
+	}
+	defer rows.Close()
+	if !rows.Last() {
+		return nil
+	}
+	return bytes.Clone(rows.Key())
+}
 
 // scrubber is where a scrub has got to.
 type scrubber struct {
 	db  *db
 	log *wal.Pins
 
-	scrubbed   atomic.Pointer[[]byte] // The scrub goes on at this key. It is nil until the scrub has begun.
-	unreadable []byte                 // The last step met an I/O error after this key. Otherwise it is nil.
+	scrubbed   atomic.Pointer[scrubPlace] // This is nil until the scrub has begun.
+	unreadable []byte                     // The last step met an I/O error after this key. Otherwise it is nil.
 }
 
 // Scrubbed is the outcome of one step of a scrub.
@@ -39,14 +70,19 @@ type Scrubbed struct {
 // After any other error it keeps its place, so the next step tries the same row again. Only one goroutine may call it.
 func (s *scrubber) Scrub(size int) (step Scrubbed, err error) {
 	err = s.db.use(func(p *pebble.DB) error {
-		at, err := s.scrubPlace(p)
+		place, err := s.place(p)
 		if err != nil {
 			return err
 		}
+		at := place.key
 		finished := true
 		err = classify(scan(p, slices.Clone(at), nil, func(key, row []byte) error {
 			if at = append(at[:0], key...); step.Bytes >= size {
 				finished = false
+				return errStop
+			}
+			if place.passes(p, key) {
+				at, finished = []byte{key[0] + 1}, false
 				return errStop
 			}
 			step.Bytes += len(key) + len(row)
@@ -67,9 +103,9 @@ func (s *scrubber) Scrub(size int) (step Scrubbed, err error) {
 		case damaged && at[0] < versionRow:
 			at = []byte{at[0] + 1}
 		case damaged, err == nil && finished:
-			at, step.Finished = nil, true
+			at, place.limit, step.Finished = nil, nil, true
 		}
-		s.scrubbed.Store(&at)
+		s.scrubbed.Store(&scrubPlace{at, place.limit})
 		if err == nil && step.Finished {
 			return s.db.scrubManifest()
 		}
@@ -87,17 +123,21 @@ func (d *db) scrubManifest() error {
 	return pebblefs.CheckManifest(d.sparing, d.dir, names)
 }
 
-// scrubPlace returns a copy of the key at which the scrub goes on.
-func (s *scrubber) scrubPlace(p *pebble.DB) (key []byte, err error) {
-	if at := s.scrubbed.Load(); at != nil {
-		key = slices.Clone(*at)
-	} else if key, err = get(p, []byte{scrubRow}); IsDamage(err) {
+// place returns where the scrub goes on, with a key that the caller may change.
+func (s *scrubber) place(p *pebble.DB) (at scrubPlace, err error) {
+	if known := s.scrubbed.Load(); known != nil {
+		at = scrubPlace{slices.Clone(known.key), known.limit}
+	} else {
+		at.key, err = get(p, []byte{scrubRow})
+		at.limit, _ = get(p, []byte{scrubLimitRow}) // Without it the scrub sets a new one.
+	}
+	if IsDamage(err) {
 		err = nil // A scrub from the start will meet that too.
 	}
-	if len(key) == 0 {
-		key = []byte{appliedRow}
+	if len(at.key) == 0 {
+		at = scrubPlace{key: []byte{appliedRow}}
 	}
-	return key, err
+	return at, err
 }
 
 // checkContents reads what a row points to, and fails if that is damaged, or if the row is a placeholder.
@@ -113,7 +153,8 @@ func (s *scrubber) checkContents(key, row []byte, visit func(position, []byte)) 
 
 func (s *scrubber) saveScrub(b *pebble.Batch) {
 	if at := s.scrubbed.Load(); at != nil {
-		_ = b.Set([]byte{scrubRow}, *at, nil)
+		_ = b.Set([]byte{scrubRow}, at.key, nil)
+		_ = b.Set([]byte{scrubLimitRow}, at.limit, nil)
 	}
 }
 

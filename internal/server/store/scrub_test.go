@@ -165,3 +165,32 @@ func TestAReaderMakesNoFileInAStore(t *testing.T) {
 	must.Do(must.Get(store.OpenReadOnly(r.config)).Close())
 	must.Equal(t, len(must.Get(r.fs.List("shard"))), before)
 }
+
+func TestAScrubEndsThoughContentsComeFasterThanItReads(t *testing.T) {
+	r := newPointingRig(t)
+	r.writeVersions("o", 8, largeVersion)
+	for range 40 {
+		r.writeVersions("o", 2, largeVersion)
+		r.checkpoint()
+		must.Do(r.Close()) // A restart must not move its end either.
+		r.Store = must.Get(store.Open(r.config))
+		if must.Get(r.Scrub(largeVersion)).Finished {
+			return
+		}
+	}
+	t.Error("the scrub still follows the newest contents")
+}
+
+func TestACheckReadsAllOfAStoreWhoseScrubIsHalfDone(t *testing.T) {
+	r := newPointingRig(t)
+	r.writeVersions("o", 32, largeVersion)
+	r.checkpoint()
+	must.Get(r.Scrub(24 * largeVersion))
+	r.wait(0)
+	must.Do(r.logDir.Remove(r.log.Segments()[0].String()))
+	damaged, reading := 0, r.BeginReading()
+	for step := (store.Scrubbed{}); !step.Finished; damaged += len(step.Damaged) {
+		step = must.Get(reading.Step(1 << 20))
+	}
+	must.Equal(t, damaged > 0, true)
+}

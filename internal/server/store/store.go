@@ -28,6 +28,7 @@ type Store struct {
 	mender    // mend.go replaces damaged contents.
 
 	splitOff splitOff // splitoff.go drops the contents that the shard has given away.
+	merging  merging  // merge.go keeps the tables few.
 	purging  purging  // purge.go removes earlier versions of the values.
 
 	db       *db

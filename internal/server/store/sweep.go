@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +24,7 @@ const (
 	maxGather = 30 * time.Second // A mark that is due may wait this long for those behind it.
 	// These bound the work of one sweep, since the next checkpoint waits for it.
 	marksPerSweep, segmentsPerSweep, recordBytesPerSweep = 128, 16, 32 << 20
+	contentBytesPerSweep                                 = 512 << 20
 )
 
 func (c *collector) age() time.Duration { return c.ageAtZero + c.elapsed() }
@@ -57,7 +60,9 @@ func (c *collector) due(p *pebble.DB, r Retention, confirmed *time.Duration) (du
 	if r.Contents > 0 {
 		gather = min(gather, r.Contents/2)
 	}
+	tooWide := c.widthLimit(p, due.from)
 	var firstAge time.Duration
+	var ends []position
 	marks, gathering := 0, true
 	due.to = due.from
 	err = scan(p, (due.from + 1).key(markRow), []byte{markRow + 1}, func(key, row []byte) error {
@@ -73,25 +78,41 @@ func (c *collector) due(p *pebble.DB, r Retention, confirmed *time.Duration) (du
 			c.unconfirmed.Store(true)
 		}
 		switch {
-		case marks > marksPerSweep, !gathering && (!isDue || c.tooWide(p, due.from, at)):
+		case marks > marksPerSweep, !gathering && (!isDue || tooWide(at)):
 			return errStop
 		case !isDue:
 			due.to = due.from
 			return errStop
 		}
-		due.to = at
+		due.to, ends = at, append(ends, at)
 		return nil
 	})
+	if err == nil && due.to > due.from && len(ends) > 1 {
+		due.to = endWithinContents(p, due.from, ends)
+	}
 	return due, err
 }
 
-// tooWide reports whether sweeping a range would hold up the next checkpoint for long.
-func (c *collector) tooWide(p *pebble.DB, from, to position) bool {
-	if c.segments.pinsMoreThan(segmentsPerSweep, to) {
-		return true
+// endWithinContents returns the last of some rising positions that a sweep may reach, given the contents in tables, or else the first.
+// The marks of a copy all have one age, so they gather however much lies between them.
+func endWithinContents(p *pebble.DB, from position, ends []position) position {
+	limit, err := keyAtSize(p, from.key(contentsRow), contentBytesPerSweep)
+	for len(ends) > 1 && (err != nil || bytes.Compare(ends[len(ends)-1].key(contentsRow), limit) > 0) {
+		ends = ends[:len(ends)-1]
 	}
-	size, err := bytesBetween(p, from.key(recordsRow), to.key(recordsRow))
-	return err != nil || size > recordBytesPerSweep
+	return ends[len(ends)-1]
+}
+
+// widthLimit returns a function that reports whether sweeping from one position to another would hold up the next checkpoint for long.
+func (c *collector) widthLimit(p *pebble.DB, from position) func(to position) bool {
+	furthest := sync.OnceValues(func() ([]byte, error) { return keyAtSize(p, from.key(recordsRow), recordBytesPerSweep) })
+	return func(to position) bool {
+		if c.segments.pinsMoreThan(segmentsPerSweep, to) {
+			return true
+		}
+		limit, err := furthest()
+		return err != nil || bytes.Compare(to.key(recordsRow), limit) > 0
+	}
 }
 
 // affordable returns how far a sweep may go toward a position, if all the contents that it may copy are to fit in a size.

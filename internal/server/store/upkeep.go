@@ -1,11 +1,8 @@
 package store
 
-import (
-	"errors"
-	"slices"
-)
+import "errors"
 
-// Upkeep gives back space that a store holds for nothing, and removes what a root key has left. Unlike collection it changes
+// Upkeep gives back space that a store holds for nothing, merges its small tables, and removes what a root key has left. Unlike collection it changes
 // no answer, and nothing but the disk waits for it. So it is no part of a checkpoint, and gets only the background's share.
 
 // UpkeepStep does one bounded piece of it. It returns the chunks with contents that it could not read, and whether it has got anywhere.
@@ -31,17 +28,14 @@ func (s *Store) NextUpkeep(room int64) UpkeepStep {
 }
 
 func (s *Store) dueUpkeep(room int64) func() ([]Chunk, error) {
-	only := func(step func() error) func() ([]Chunk, error) {
-		return func() ([]Chunk, error) { return nil, step() }
-	}
 	switch {
 	case s.config.Uncompacted, s.Stored().Index == 0: // Each step would add tables to one that can't be compacted.
 		return nil
-	case s.db.hasSnapshots(): // They keep every row that they have seen, and every segment.
-		return nil
+	case s.db.hasSnapshots(): // They keep every row that they have seen, and every segment. Only merging drops neither.
+		return s.dueMerge(room)
 	case len(s.released) > 0:
 		return only(func() error { s.unpinReleased(); return nil })
-	case slices.ContainsFunc(s.pins, s.needsWeighing):
+	case s.weighingDue():
 		return only(s.weigh)
 	case s.splitOffDue():
 		return only(func() error { return s.dropSplitOff(room) })
@@ -56,5 +50,10 @@ func (s *Store) dueUpkeep(room int64) func() ([]Chunk, error) {
 	if !s.Purged(s.purging.wanted.Load()) {
 		return only(s.purge)
 	}
-	return nil
+	return s.dueMerge(room)
+}
+
+// only makes a step of a function that reads no contents.
+func only(step func() error) func() ([]Chunk, error) {
+	return func() ([]Chunk, error) { return nil, step() }
 }

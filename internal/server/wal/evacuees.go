@@ -19,27 +19,46 @@ const (
 // Weigh tells the log how many bytes of a segment the store points to. That still counts after Unpin,
 // since the other stores will soon follow a retention out of the segment, and copy far less that way.
 func (p *Pins) Weigh(id SegmentID, bytes int64) {
-	var weighed *segment
-	p.with(id, func(s *segment) {
-		if weighed = s; s.weights == nil {
-			s.weights = map[uint32]int64{}
-		}
-		s.weights[p.shard] = bytes
-	})
-	if weighed != nil {
-		p.log.sizeOf(weighed) // Evacuees needs this, and can't wait for the disk.
+	if p.with(id, func(s *segment) { p.weigh(s, bytes) }) {
+		p.log.measure(id) // Evacuees needs this, and can't wait for the disk.
 	}
 }
 
+func (p *Pins) weigh(s *segment, bytes int64) {
+	before, weighed := s.weights[p.shard]
+	if !weighed && slices.Contains(s.pinnedBy, p.shard) {
+		s.unweighed--
+	}
+	if s.weights == nil {
+		s.weights = map[uint32]int64{}
+	}
+	s.weights[p.shard] = bytes
+	s.weight += bytes - before
+	p.log.reindex(s)
+}
+
+func (p *Pins) unweigh(s *segment) {
+	before, weighed := s.weights[p.shard]
+	if !weighed {
+		return
+	}
+	if slices.Contains(s.pinnedBy, p.shard) {
+		s.unweighed++
+	}
+	delete(s.weights, p.shard)
+	s.weight -= before
+	p.log.reindex(s)
+}
+
 // Unweigh takes that back. The segment is no evacuee while a shard pins it without a weight, since that one may not be able to leave.
-func (p *Pins) Unweigh(id SegmentID) { p.with(id, func(s *segment) { delete(s.weights, p.shard) }) }
+func (p *Pins) Unweigh(id SegmentID) { p.with(id, p.unweigh) }
 
 // UnweighAll is Unweigh for every segment.
 func (p *Pins) UnweighAll() {
 	p.log.mu.Lock()
 	defer p.log.mu.Unlock()
 	for _, s := range p.log.segments {
-		delete(s.weights, p.shard)
+		p.unweigh(s)
 	}
 }
 
@@ -50,15 +69,13 @@ func (p *Pins) Evacuees(room int64) (own []SegmentID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	chosen, taken := 0, int64(0)
-	for _, s := range l.segments[:max(len(l.segments)-1, 0)] { // The last may still grow.
-		weight, known := s.weight()
-		size := s.size.Load()
-		sparse := 10*weight < sparseTenths*size && size-weight >= leastGain
-		if !known || weight > room || !sparse && !l.condemns(s.id) || l.needed(s) || l.held(s) {
+	for _, s := range l.evacuable.after(l.guarded()) {
+		mayGrow := s == l.segments[len(l.segments)-1]
+		if mayGrow || s.weight > room || l.needed(s) || l.held(s) {
 			continue
 		}
 		// It counts with its size, so that a store which is ahead of the others gets no more room by having copied.
-		if taken += size; chosen == maxEvacuees || chosen > 0 && taken > room {
+		if taken += s.size; chosen == maxEvacuees || chosen > 0 && taken > room {
 			break
 		}
 		if chosen++; slices.Contains(s.pinnedBy, p.shard) {
@@ -68,24 +85,21 @@ func (p *Pins) Evacuees(room int64) (own []SegmentID) {
 	return own
 }
 
-// weight is the sum of the stores' weights. It is known if the segment is pinned, and all who pin it have given one.
-func (s *segment) weight() (total int64, known bool) {
-	for _, shard := range s.pinnedBy {
-		if _, ok := s.weights[shard]; !ok {
-			return 0, false
-		}
-	}
-	for _, weight := range s.weights {
-		total += weight
-	}
-	return total, len(s.pinnedBy) > 0
+// isEvacuable reports whether a segment is worth leaving, and all who pin it can.
+func (l *Log) isEvacuable(s *segment) bool {
+	sparse := 10*s.weight < sparseTenths*s.size && s.size-s.weight >= leastGain
+	return len(s.pinnedBy) > 0 && s.unweighed == 0 && (sparse || l.condemns(s.id))
 }
 
 // Condemn makes evacuees of all segments up to one, however dense they are. If that is the current one, the next write starts another.
 func (l *Log) Condemn(through SegmentID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if through == l.condemned {
+		return
+	}
 	l.condemned = through
+	l.evacuable = slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return !l.isEvacuable(s) })
 }
 
 // condemns needs the lock.
@@ -107,7 +121,7 @@ func (l *Log) MustMoveOn() bool {
 func (l *Log) Unstoring(through SegmentID) (shards []uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, s := range l.segments {
+	for _, s := range l.neededSegments() {
 		for shard, highest := range s.highest {
 			if highest > l.stored[shard] && s.id.Compare(through) <= 0 && !slices.Contains(shards, shard) {
 				shards = append(shards, shard)

@@ -61,3 +61,41 @@ func (h *Hold) ReleaseAll() {
 	defer h.log.mu.Unlock()
 	h.segments = nil
 }
+
+// Guard keeps all segments up to one, for stores that are not open, and so can't say which of them they point into.
+// Only its owner changes it. It costs the same however many segments it keeps.
+type Guard struct {
+	log     *Log
+	through SegmentID // The log's lock guards this.
+}
+
+// Guard returns one that keeps nothing yet.
+func (l *Log) Guard() *Guard { return &Guard{log: l} }
+
+// KeepAll keeps the segments that exist now.
+func (g *Guard) KeepAll() { g.KeepThrough(g.log.Newest()) }
+
+// KeepThrough keeps the segments up to one, and no others.
+func (g *Guard) KeepThrough(id SegmentID) {
+	l := g.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	g.through = id
+	l.guards = slices.DeleteFunc(l.guards, func(other *Guard) bool { return other == g })
+	if id != (SegmentID{}) {
+		l.guards = append(l.guards, g)
+	}
+}
+
+// Release keeps none.
+func (g *Guard) Release() { g.KeepThrough(SegmentID{}) }
+
+// guarded returns the newest segment that any guard keeps, or the zero value.
+func (l *Log) guarded() (newest SegmentID) {
+	for _, g := range l.guards {
+		if g.through.Compare(newest) > 0 {
+			newest = g.through
+		}
+	}
+	return newest
+}

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -34,9 +33,10 @@ type Log struct {
 	buffer   []byte
 
 	mu       sync.Mutex
-	segments []*segment        // The oldest is first. The last is never removed.
+	segments segmentSet        // The oldest is first. The last is never removed.
 	stored   map[uint32]uint64 // Each shard's store is durable up to this index.
 	holds    map[uint32]*Hold  // This is the last hold of each shard.
+	guards   []*Guard          // These keep some segments.
 	// keptAfter has the index after which a follower lacks a shard's entries.
 	keptAfter map[uint32]uint64
 	// fragments are what Open found of each shard's log, until its replica has joined.
@@ -48,23 +48,29 @@ type Log struct {
 	// current has the shards that had not been dropped, as far as Open could tell. It is never changed.
 	current map[uint32]bool
 	overlooked
+	index
 }
 
 type segment struct {
-	size          atomic.Int64 // This is the size of the file, once sizeOf has looked it up.
 	id            SegmentID
+	size          int64             // This is the size of the file, once measure has looked it up.
 	highest       map[uint32]uint64 // This is the highest index of each shard that has entries here.
 	pinnedBy      []uint32          // These shards have pinned the segment.
 	weights       map[uint32]int64  // These shards point to so many of its bytes (evacuees.go).
-	readers       int               // This counts the calls of ReadIfKept that are under way.
-	stray         bool              // Open did not replay it, and no store has been found to point into it.
-	used, payload int               // This process wrote this many bytes of batches, and of entries in them.
+	weight        int64             // This is the sum of the weights.
+	unweighed     int               // So many of the shards that pin it have no weight.
+	countedFor    []uint32          // The index has counted part bytes of it for each of these shards.
+	part          int64
+	readers       int  // This counts the calls of ReadIfKept that are under way.
+	stray         bool // Open did not replay it, and no store has been found to point into it.
+	used, payload int  // This process wrote this many bytes of batches, and of entries in them.
 }
 
 func newLog(dir host.Dir, segmentSize int) *Log {
 	return &Log{
 		dir: dir, segmentSize: segmentSize, promises: map[uint32]*pb.Promise{}, stored: map[uint32]uint64{}, holds: map[uint32]*Hold{},
 		keptAfter: map[uint32]uint64{}, ends: map[uint32]Ends{}, overlooked: overlooked{searched: map[uint32]bool{}},
+		index: index{parts: map[uint32]int64{}},
 	}
 }
 
@@ -100,7 +106,7 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if starts {
-		l.segments = append(l.segments, &segment{id: l.next.Segment})
+		l.add(l.next.Segment)
 	}
 	s := l.segments[len(l.segments)-1]
 	s.used += len(data)
@@ -140,28 +146,34 @@ func bufferFor(size int) int {
 	return max(size, maxIdleBuffer)
 }
 
+// add appends a segment that is newer than all others.
+func (l *Log) add(id SegmentID) {
+	s := &segment{id: id}
+	l.segments = append(l.segments, s)
+	l.reindex(s)
+}
+
 func (l *Log) note(s *segment, r *Record) {
 	l.promises[r.Promise.Shard] = r.Promise
-	s.noteEntries(r)
+	l.noteEntries(s, r)
 }
 
 // noteEntries keeps the segment until a store has the record's entries.
-func (s *segment) noteEntries(r *Record) {
+func (l *Log) noteEntries(s *segment, r *Record) {
 	if shard := r.Promise.Shard; len(r.Entries) > 0 {
 		if s.highest == nil {
 			s.highest = map[uint32]uint64{}
 		}
 		s.highest[shard] = max(s.highest[shard], r.Promise.LastIndex)
+		l.unstored.put(s, true)
 	}
 }
 
 func (l *Log) firstBatch(records []*Record) (b batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, s := range l.segments {
-		if l.needed(s) {
-			b.older = append(b.older, s.id)
-		}
+	for _, s := range l.neededSegments() {
+		b.older = append(b.older, s.id)
 	}
 	for _, shard := range slices.Sorted(maps.Keys(l.promises)) {
 		b.records = append(b.records, &Record{Kind: carry, Promise: l.promises[shard]})
@@ -199,28 +211,33 @@ func (l *Log) needed(s *segment) bool {
 func (l *Log) Stored(shard uint32, index uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if index < l.stored[shard] { // Its store has been replaced, and may need any segment again.
+		l.unstored = slices.Clone(l.segments)
+	}
 	l.stored[shard] = index
 	l.ends[shard] = l.ends[shard].after(index)
 }
 
 // Collect removes the segments that nobody needs.
 func (l *Log) Collect() (err error) {
-	var unused []SegmentID
+	var unused segmentSet
 	l.mu.Lock()
 	// Until this process has written, the newest intact segment may be any of them.
 	if n := len(l.segments); n > 0 && l.segments[n-1].used > 0 {
 		last := l.segments[n-1]
-		l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
-			if s == last || len(s.pinnedBy) > 0 || l.needed(s) || l.held(s) || l.kept(s) {
-				return false
+		for _, s := range l.unpinned.after(l.guarded()) {
+			if s == last || l.needed(s) || l.held(s) || l.kept(s) {
+				continue
 			}
-			unused = append(unused, s.id)
-			return true
-		})
+			unused = append(unused, s)
+		}
+	}
+	for _, s := range unused {
+		l.forget(s)
 	}
 	l.mu.Unlock()
-	for _, id := range unused {
-		if failure := l.dir.Remove(id.String()); !host.Damaged(failure) { // Only fsck can remove a file whose inode is damaged.
+	for _, s := range unused {
+		if failure := l.dir.Remove(s.id.String()); !host.Damaged(failure) { // Only fsck can remove a file whose inode is damaged.
 			err = errors.Join(err, failure)
 		}
 	}

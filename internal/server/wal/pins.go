@@ -27,7 +27,7 @@ func (l *Log) Pins(shard uint32) *Pins { return &Pins{l, shard} }
 func (p *Pins) with(id SegmentID, f func(*segment)) bool {
 	p.log.mu.Lock()
 	defer p.log.mu.Unlock()
-	i, ok := slices.BinarySearchFunc(p.log.segments, id, func(s *segment, id SegmentID) int { return s.id.Compare(id) })
+	i, ok := p.log.segments.search(id)
 	if ok {
 		f(p.log.segments[i])
 	}
@@ -67,14 +67,27 @@ func (p *Pins) Has(id SegmentID) bool { return p.with(id, func(*segment) {}) }
 func (p *Pins) pin(s *segment) {
 	if !slices.Contains(s.pinnedBy, p.shard) {
 		s.pinnedBy = append(s.pinnedBy, p.shard)
+		p.notePins(s, 1)
 	}
+}
+
+// notePins follows the shard's pinning of a segment, with 1, or its unpinning, with -1.
+func (p *Pins) notePins(s *segment, change int) {
+	if _, weighed := s.weights[p.shard]; !weighed {
+		s.unweighed += change
+	}
+	p.log.uncounted.put(s, true)
+	p.log.reindex(s)
 }
 
 // Unpin lets a segment go.
 func (p *Pins) Unpin(id SegmentID) { p.with(id, p.unpin) }
 
 func (p *Pins) unpin(s *segment) {
-	s.pinnedBy = slices.DeleteFunc(s.pinnedBy, func(shard uint32) bool { return shard == p.shard })
+	if i := slices.Index(s.pinnedBy, p.shard); i >= 0 {
+		s.pinnedBy = slices.Delete(s.pinnedBy, i, i+1)
+		p.notePins(s, -1)
+	}
 }
 
 // PinAll pins the segments that exist now.
@@ -93,7 +106,7 @@ func (p *Pins) UnpinAllBut(keep func(SegmentID) bool) {
 	for _, s := range p.log.segments {
 		if !keep(s.id) {
 			p.unpin(s)
-			delete(s.weights, p.shard)
+			p.unweigh(s)
 		}
 	}
 }

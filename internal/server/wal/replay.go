@@ -18,7 +18,7 @@ func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
 	l := newLog(dir, segmentSize)
 	for _, name := range names {
 		if id, ok := ParseSegmentID(name); ok {
-			l.segments = append(l.segments, &segment{id: id})
+			l.add(id)
 		}
 	}
 	live, err := l.live(l.Segments())
@@ -44,7 +44,7 @@ func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
 				l.current[r.Promise.Shard] = true
 				l.ends[r.Promise.Shard] = l.ends[r.Promise.Shard].With(r.Promise)
 				if found.add(r); damaged {
-					s.noteEntries(r)
+					l.noteEntries(s, r)
 				} else {
 					logs[r.Promise.Shard] = replay(logs[r.Promise.Shard], r)
 					l.note(s, r)

@@ -68,7 +68,7 @@ func (p *Pins) StartsHeld() int {
 	p.log.mu.Lock()
 	defer p.log.mu.Unlock()
 	starts := map[uint64]bool{}
-	for _, s := range p.log.segments {
+	for _, s := range p.log.neededSegments() {
 		if s.highest[p.shard] > p.log.stored[p.shard] {
 			starts[s.id.Incarnation] = true
 		}
@@ -85,30 +85,37 @@ func (p *Pins) HoldsOldest() bool {
 }
 
 // Size estimates the shard's part of the segments that it pins, in bytes. Those that pin one count for equal parts of it.
-func (p *Pins) Size() (total int64) {
-	p.log.mu.Lock()
-	var pinned []*segment
-	var holders []int
-	for _, s := range p.log.segments {
-		if slices.Contains(s.pinnedBy, p.shard) {
-			pinned, holders = append(pinned, s), append(holders, len(s.pinnedBy))
-		}
+func (p *Pins) Size() int64 {
+	l := p.log
+	l.mu.Lock()
+	changed := l.uncounted
+	l.uncounted = nil
+	l.mu.Unlock()
+	for _, s := range changed {
+		l.measure(s.id)
+		p.with(s.id, l.count)
 	}
-	p.log.mu.Unlock()
-	for i, s := range pinned {
-		total += p.log.sizeOf(s) / int64(holders[i])
-	}
-	return total
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.parts[p.shard]
 }
 
-// sizeOf returns the size of a segment's file, which never changes, or 0 if that can't be had.
-func (l *Log) sizeOf(s *segment) int64 {
-	if s.size.Load() == 0 {
-		if f, err := l.dir.Open(s.id.String()); err == nil {
-			size, _ := f.Size()
-			s.size.Store(size)
-			_ = f.Close() // The file was not written.
-		}
+// measure looks up the size of a segment's file, which never changes. That stays 0 if it can't be had.
+func (l *Log) measure(id SegmentID) {
+	p, known := l.Pins(0), true
+	p.with(id, func(s *segment) { known = s.size > 0 })
+	if known {
+		return
 	}
-	return s.size.Load()
+	f, err := l.dir.Open(id.String())
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	size, _ := f.Size()
+	p.with(id, func(s *segment) {
+		s.size = max(s.size, size)
+		l.count(s)
+		l.reindex(s)
+	})
 }

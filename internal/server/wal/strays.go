@@ -13,8 +13,8 @@ func (l *Log) HasStrays() bool {
 	return slices.ContainsFunc(l.segments, func(s *segment) bool { return s.stray })
 }
 
-// Stray reports whether a segment is a stray, and whether a pin keeps it anyway.
+// Stray reports whether a segment is a stray, and whether a pin or a guard keeps it anyway.
 func (l *Log) Stray(id SegmentID) (stray, pinned bool) {
-	l.Pins(0).with(id, func(s *segment) { stray, pinned = s.stray, len(s.pinnedBy) > 0 })
+	l.Pins(0).with(id, func(s *segment) { stray, pinned = s.stray, len(s.pinnedBy) > 0 || id.Compare(l.guarded()) <= 0 })
 	return stray, pinned
 }

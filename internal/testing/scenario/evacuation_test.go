@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -262,4 +263,57 @@ func lateKeysNeverCommit(t *testing.T, meanwhile func(*cluster)) {
 	heal()
 	c.RunFor(10 * time.Second)
 	must.Equal(t, c.purges() && !c.a.hasOldWraps(), true)
+}
+
+func TestAStoreThatHasFailedKeepsNoSegmentOnceItWorksAgain(t *testing.T) {
+	for name, fail := range map[string]func(*cluster){
+		"to open": func(c *cluster) {
+			c.c.openErr.Store(new(error(syscall.EMFILE)))
+			c.c.restart()
+		},
+		"to write": func(c *cluster) {
+			c.c.tableErr.Store(new(error(syscall.EIO)))
+			c.sealedVersions(12, 14<<10)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.giveRoots(c.nodes, oldRoot, newRoot)
+			fail(c)
+			c.RunFor(30 * time.Second)
+			c.c.reports("failed, and will be tried again")
+			c.c.openErr.Store(nil)
+			c.c.tableErr.Store(nil)
+			c.RunFor(time.Minute)
+			must.Do(c.useRoot(newRoot))
+			must.Equal(t, c.purges(), true)
+		})
+	}
+}
+
+func TestAReplicaWhoseCopyWaitsForRoomLeavesTheSegmentsThatAMoveHasMadeSparse(t *testing.T) {
+	const objects = 80
+	c := newSharingCluster(t, objects)
+	heal := c.c.part(c.a, c.b)
+	k := c.newClient()
+	for i := range 60 {
+		get(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return k.Put(ctx, fmt.Sprint(object, "-later-", i), make([]byte, 250<<10))
+		})
+	}
+	c.RunFor(30 * time.Second)
+	c.leave(exhausted, c.c)
+	heal()
+	must.Equal(t, c.c.waitsForSpace(), true)
+	before := c.c.segmentBytes()
+	for _, name := range []string{"d", "e", "f"} {
+		c.addNode(name)
+	}
+	c.RunFor(2 * time.Minute)
+	m := c.change(new(pb.MapChange))
+	must.Equal(t, m.Shard(1).MemberOn(3) == nil, m.Shard(2).MemberOn(3) != nil)
+	if after := c.c.segmentBytes(); after > before/2 {
+		t.Errorf("with half of its replicas gone, its log has gone from %d bytes to %d", before, after)
+	}
+	c.hasObjects(objects)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -44,4 +45,23 @@ func TestASplitThatWaitsForRoomHoldsUpNoRetention(t *testing.T) {
 	k := c.newClientOn(adminID, c.NewDisk("state"))
 	status := get(k, func(ctx context.Context) (*admin.RetentionStatus, error) { return k.Admin().Retention(ctx) })
 	must.Equal(t, len(status.Shards) == 2 && status.Shards[1].InForce, true)
+}
+
+// Slow dials stand in for a round's reading of many heads. Either way more than a small round's worth arrives meanwhile.
+func TestASplitEndsThoughNoRoundOfItsCopyIsSmall(t *testing.T) {
+	c := newCluster(t)
+	c.sizes = replica.Sizes{Segment: 32 << 20, Checkpoint: 16 << 20, Keep: 16 << 20}
+	each(c.nodes, (*server).restart)
+	c.awaitLeader(c.a)
+	each(c.nodes, func(s *server) { s.DialTime = 600 * time.Millisecond })
+	l := c.startLoad(8, 250<<10, 80*time.Millisecond)
+	c.RunFor(time.Second)
+	c.beginSplit()
+	for seconds := 0; c.change(new(pb.MapChange)).Shard(2).Unborn; seconds++ {
+		c.RunFor(time.Second)
+		if seconds == 15 {
+			t.Fatal("the split still goes on")
+		}
+	}
+	l.stopped = true
 }
