@@ -8,13 +8,13 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // As a last resort, a salvage remakes the heads that no store can read from their records (store/remake.go). That costs nothing
-// if the store is complete, and the copy has no holes. Otherwise their fences may be too low, so a request about such an object
+// if the store is complete, and the copy has no holes. Otherwise their fences may be too low, so a request that reads such a head
 // might be decided otherwise than it was. The log then ends before the first.
 
 // remaking is the work on one store's heads.
@@ -26,7 +26,7 @@ type remaking struct {
 	read   map[string][]byte // These heads could be read.
 	gaps   []store.HeadRange // The latest reading has passed over these.
 	exact  bool              // The remade heads decide every request as the lost ones would have.
-	before uint64            // This is the first entry that names an object whose head could not, or 0.
+	before uint64            // This is the first entry that reads a head which could not, or 0.
 }
 
 // surveyHeads finds out how many of the entries after a store can go with it. It fails unless that is worth a copy.
@@ -39,12 +39,11 @@ func (c *copier) surveyHeads(ctx context.Context, source offer, entries []*pb.Tr
 	m.exact = complete && c.holesBeyond == nil
 	firstNamed := map[string]uint64{}
 	for _, e := range slices.Backward(entries) {
-		requests, _ := replica.RequestsIn(e) // An entry that does not decode names none.
-		for _, logged := range requests {
-			if request := new(pb.Request); request.UnmarshalVTUnsafe(logged.Data) == nil && request.Object != "" {
-				firstNamed[store.HeadKey(request.Object)] = e.Index
+		eachRequest(e, func(request *pb.Request) {
+			for _, name := range ledger.HeadsRead(request) {
+				firstNamed[store.HeadKey(name)] = e.Index
 			}
-		}
+		})
 	}
 	unread, damaged, err := m.readHeads(ctx, slices.Sorted(maps.Keys(firstNamed)))
 	if err != nil {

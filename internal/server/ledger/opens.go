@@ -28,6 +28,17 @@ func openers(request *pb.Request) []string {
 	return names
 }
 
+// HeadsRead returns the names of the heads on which the decision of a logged request depends: its object's, and a commit's openers.
+func HeadsRead(request *pb.Request) []string {
+	switch {
+	case request.Object == "":
+		return nil
+	case request.GetCommit() == nil:
+		return []string{request.Object}
+	}
+	return append(openers(request), request.Object)
+}
+
 // keptOpeners is openers, from the feature level on that has them.
 func (d decision) keptOpeners(request *pb.Request) []string {
 	if d.shard.Level < pb.Level4 {

@@ -83,10 +83,11 @@ func (r *Replica) findOverlooked() {
 	}
 }
 
-// ownPieces lists the entries after an index that follow a state of the replica's store, or that its disk has left.
-func (r *Replica) ownPieces(stored store.Point, after uint64) []*pb.Transfer_Entry {
-	_, entries, _ := r.tail.after(stored)
-	list := appendRun(nil, after, stored.Term, entries)
+// ownPieces lists the entries after an index that the replica's tail or its disk has. The store in place has no say, since
+// they may follow one that is quarantined.
+func (r *Replica) ownPieces(after uint64) []*pb.Transfer_Entry {
+	base, entries := r.tail.all()
+	list := appendRun(nil, after, base.Term, entries)
 	for _, fragment := range r.fragments() {
 		list = appendRun(list, after, fragment.PreviousTerm, fragment.Entries)
 	}
@@ -97,7 +98,7 @@ func (r *Replica) ownPieces(stored store.Point, after uint64) []*pb.Transfer_Ent
 func (r *Replica) searchOwnLog() pieces {
 	r.findOverlooked()
 	stored, all := r.store.Load().Stored(), pieces{}
-	all.add(r.ownPieces(stored, stored.Index))
+	all.add(r.ownPieces(stored.Index))
 	return all
 }
 
@@ -106,7 +107,7 @@ func (r *Replica) searchOwnLog() pieces {
 func (r *Replica) pieceTogether(stored store.Point) (hardState, []*raftpb.Entry, bool) {
 	_, _, intact := r.tail.after(stored)
 	own := pieces{}
-	own.add(r.ownPieces(stored, stored.Index))
+	own.add(r.ownPieces(stored.Index))
 	for _, fragment := range slices.Backward(r.fragments()) {
 		p := fragment.Promise
 		if p.Replica != r.id || intact && p.Stamp.Compare(r.diskStamp) <= 0 {

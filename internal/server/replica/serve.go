@@ -183,7 +183,7 @@ func (r *Replica) servePieces(conn *transport.Conn, request *pb.TransferRequest,
 	if err := send(&pb.Transfer{Offer: log}); err != nil {
 		return err
 	}
-	for list := r.ownPieces(stored, request.Applied); len(list) > 0; {
+	for list := r.ownPieces(request.Applied); len(list) > 0; {
 		n := 0
 		for size := 0; n < len(list) && size < transferFrame; n++ {
 			size += list[n].SizeVT()

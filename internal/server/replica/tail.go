@@ -121,6 +121,13 @@ func (t *tail) after(p store.Point) (hardState, []*raftpb.Entry, bool) {
 	return t.state, slices.Clip(t.entries[p.Index-t.base.Index:]), true
 }
 
+// all returns every entry, and the one before the first.
+func (t *tail) all() (base store.Point, entries []*raftpb.Entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.base, slices.Clip(t.entries)
+}
+
 // entryAt returns the entry at an index, or nil.
 func (t *tail) entryAt(index uint64) *raftpb.Entry {
 	t.mu.Lock()

@@ -12,7 +12,7 @@ import (
 
 // HeadMender brings the remade heads of a copy up to all else that the copy has. A head that was remade from records is behind
 // if its last records are in a hole. But a store has only the requests that committed, and each has all that its version's hash covers.
-// It is behind too once another copy has filled that hole.
+// It is behind too once another copy has filled that hole. If it stays behind, a retention may have dropped its contents, and it gets a placeholder.
 //
 // It takes all the copy's frames (Note, Finish), and then those again (Edit). A Bridge has to follow, if any hole is left.
 type HeadMender struct {
@@ -21,25 +21,36 @@ type HeadMender struct {
 	linked         map[string]proof.Version // This has the last version of each object that has a record, by its head's key.
 	unrecorded     []Found                  // These stand for the requests in the holes.
 	keys           []string                 // Edit has yet to come to these heads.
+	contents       map[position]bool        // The copy has these contents, whose receipts have yet to come.
+	bare           map[string]bareVersion   // By its head's key, this has each object's last version so far, if that has no contents.
+	placeholders   []*pb.Transfer_Row       // Edit has yet to come to these.
+}
+
+type bareVersion struct {
+	version     proof.Version
+	placeholder *pb.Transfer_Row
 }
 
 // NewHeadMender takes the copy's holes, if it has any.
 func NewHeadMender(holes Holes) *HeadMender {
-	return &HeadMender{holes: holes, records: NewRemaker(), linked: map[string]proof.Version{}}
+	return &HeadMender{holes: holes, records: NewRemaker(), linked: map[string]proof.Version{}, bare: map[string]bareVersion{}, contents: map[position]bool{}}
 }
 
 // Note takes the next frame.
 func (m *HeadMender) Note(frame *pb.Transfer) error {
 	err := m.records.Note(frame.Rows)
 	for _, row := range frame.Rows {
+		if isPositioned(row, contentsRow) {
+			m.contents[positionIn(row.Key)] = true
+		}
 		switch {
 		case err != nil:
 		case isPositioned(row, recordsRow):
-			err = eachRecord(row.Key, row.Value, func(r *Found) {
-				if r.isLink() {
-					m.linked[HeadKey(r.Object)] = r.Head.Version
-				}
-			})
+			err = eachRecord(row.Key, row.Value, m.record)
+		case row.Key[0] == objectRow:
+			var o Object
+			o, err = parseObject(string(row.Key[1:]), namedValue(row.Value))
+			m.reach(string(row.Key), o.Head.Version)
 		case isPositioned(row, contentsRow) && m.holes.have(positionIn(row.Key)) && !isPlaceholder(row.Value):
 			request := new(pb.Request)
 			if err = request.UnmarshalVT(row.Value); err == nil && request.GetCommit() != nil {
@@ -50,6 +61,26 @@ func (m *HeadMender) Note(frame *pb.Transfer) error {
 		}
 	}
 	return err
+}
+
+func (m *HeadMender) record(r *Found) {
+	if !r.isLink() {
+		return
+	}
+	key := HeadKey(r.Object)
+	m.linked[key] = r.Head.Version
+	m.reach(key, r.Head.Version)
+	if r.Kind == proof.Receipt && !m.contents[r.position] {
+		m.bare[key] = bareVersion{r.Head.Version, &pb.Transfer_Row{Key: r.position.key(contentsRow), Value: placeholderOf(r)}}
+	}
+	delete(m.contents, r.position)
+}
+
+// reach notes that an object has a version, so that no earlier one is its head.
+func (m *HeadMender) reach(key string, version proof.Version) {
+	if m.bare[key].version < version {
+		delete(m.bare, key)
+	}
 }
 
 // versionMadeBy returns what a committed request tells of its receipt. That lacks the previous hash if the request expected only a number.
@@ -85,13 +116,19 @@ func (m *HeadMender) Finish() {
 			made.Head.Hash = made.Link()
 		}
 		heads.follow(&made)
+		m.reach(HeadKey(made.Object), made.Head.Version)
 	}
+	for _, v := range m.bare {
+		m.placeholders = append(m.placeholders, v.placeholder)
+	}
+	slices.SortFunc(m.placeholders, sendingOrder)
 	m.keys = slices.Sorted(maps.Keys(heads))
 }
 
 // Edit mends the heads in the next frame, and adds those that it lacks.
 func (m *HeadMender) Edit(frame *pb.Transfer) (err error) {
 	var rows []*pb.Transfer_Row
+	m.placeholders = insertRows(frame, m.placeholders)
 	for _, row := range frame.Rows {
 		for key := string(row.Key); changes(row.Key) && len(m.keys) > 0 && m.keys[0] <= key; m.keys = m.keys[1:] {
 			if m.keys[0] < key {

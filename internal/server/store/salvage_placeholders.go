@@ -55,13 +55,17 @@ func (p *PassedOver) Finish() bool {
 }
 
 // Edit puts the placeholders in the next frame.
-func (p *PassedOver) Edit(frame *pb.Transfer) {
+func (p *PassedOver) Edit(frame *pb.Transfer) { p.rows = insertRows(frame, p.rows) }
+
+// insertRows puts those of some rows with positions in a frame that are sent before its last. It returns the others.
+func insertRows(frame *pb.Transfer, more []*pb.Transfer_Row) (left []*pb.Transfer_Row) {
 	var rows []*pb.Transfer_Row
 	for _, row := range frame.Rows {
-		for len(p.rows) > 0 && sentBefore(p.rows[0], row) {
-			rows, p.rows = append(rows, p.rows[0]), p.rows[1:]
+		for len(more) > 0 && sentBefore(more[0], row) {
+			rows, more = append(rows, more[0]), more[1:]
 		}
 		rows = append(rows, row)
 	}
 	frame.Rows = rows
+	return more
 }

@@ -19,6 +19,7 @@ type Refill struct {
 	own, other copySummary
 	end        position          // Nothing is borrowed from here on.
 	contents   map[position]bool // The copy has contents at these positions in the holes.
+	dropped    map[position]bool // A retention has dropped the contents at these.
 	swept      position
 	found      []*pb.Transfer_Row
 }
@@ -60,7 +61,7 @@ func NewRefill(own, other Copy, kept uint64) *Refill {
 		return nil
 	}
 	return &Refill{
-		end: end, contents: map[position]bool{},
+		end: end, contents: map[position]bool{}, dropped: map[position]bool{},
 		own: copySummary{Copy: own, summary: emptySummary}, other: copySummary{Copy: other, summary: emptySummary},
 	}
 }
@@ -81,15 +82,36 @@ func (r *Refill) Note(frame *pb.Transfer) error {
 			r.contents[positionIn(row.Key)] = true
 		}
 	}
+	return r.noteDropped(frame, r.swept)
+}
+
+// noteDropped finds the versions in the holes that were replaced before a position, up to which the copy has swept. A sweep keeps all others.
+func (r *Refill) noteDropped(frame *pb.Transfer, swept position) error {
+	for _, row := range frame.Rows {
+		if !isPositioned(row, recordsRow) || positionIn(row.Key) >= swept {
+			continue
+		}
+		err := eachRecord(row.Key, row.Value, func(f *Found) {
+			if f.isLink() && f.position < swept && r.own.Holes.have(f.previous) {
+				r.dropped[f.previous] = true
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// Borrow takes a frame of the other copy. Contents that a retention has passed stay dropped.
+// Borrow takes a frame of the other copy.
 func (r *Refill) Borrow(frame *pb.Transfer) error {
+	if err := r.noteDropped(frame, min(r.swept, r.end)); err != nil {
+		return err
+	}
 	r.other.note(frame.Rows)
 	cut := Cut{first: r.own.Shard.First, last: r.last()}
 	for _, row := range frame.Rows {
-		if !r.fills(row, recordsRow) && (!r.fills(row, contentsRow) || r.contents[positionIn(row.Key)] || positionIn(row.Key) < r.swept) {
+		if !r.fills(row, recordsRow) && (!r.fills(row, contentsRow) || r.contents[positionIn(row.Key)]) {
 			continue
 		}
 		if _, lost := Lost(row); !lost { // Only its receipt can tell whose a placeholder is.
@@ -135,7 +157,7 @@ func (r *Refill) whole() Holes {
 	return whole
 }
 
-// dropForeign takes out of the rows that were found those that are not the copy's: other ranges' placeholders,
+// dropForeign takes out of the rows that were found those that are not the copy's: other ranges' placeholders, contents that a retention has dropped,
 // and the records with which the other copy has bridged a hole that is left.
 func (r *Refill) dropForeign() error {
 	wanted := map[string]bool{}
@@ -156,7 +178,7 @@ func (r *Refill) dropForeign() error {
 	}
 	r.found = slices.DeleteFunc(r.found, func(row *pb.Transfer_Row) bool {
 		intact := r.fills(row, contentsRow) && !isPlaceholder(row.Value)
-		return !intact && !wanted[string(row.Key)]
+		return !intact && !wanted[string(row.Key)] || r.fills(row, contentsRow) && r.dropped[positionIn(row.Key)]
 	})
 	return nil
 }
