@@ -1,8 +1,8 @@
 package e2e
 
 import (
+	"math"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -10,25 +10,31 @@ import (
 
 // giveUpABackedUpVersion has some admin accept a loss, and stops the nodes. It returns the arguments of a restore that has the lost version.
 func (c cluster) giveUpABackedUpVersion(acceptor shell) []string {
+	monday, restore := c.haltAfterBackups()
+	accept := []string{"accept-loss", "1", "--from", monday}
+	acceptor.run(ok, append(accept, "--confirm", acceptor.token(accept...))...)
+	c.each(c.Nodes(), c.Kill)
+	return restore
+}
+
+// haltAfterBackups rolls the shard back, and returns a backup from before its lost version, and the arguments of a restore that has that.
+func (c cluster) haltAfterBackups() (monday string, restore []string) {
 	t := c.t
 	admin, saved := c.admin(), map[string]string{}
 	admin.put("config", "kept")
-	monday := t.TempDir()
+	monday = t.TempDir()
 	admin.run(ok, "backup", "create", monday)
 	c.each(c.Machines(), c.Kill)
 	c.each(c.Machines(), func(name string) (err error) { saved[name], err = c.SaveData(name); return err })
 	c.each(c.Machines(), c.restart)
 	admin.put("config", "given up")
-	restore := c.restoreArgs()
+	restore = c.restoreArgs()
 	c.each(c.Machines(), c.Kill)
 	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
 	check(t, c.HideRestore(patient(t)))
 	c.each(c.Machines(), c.restart)
 	admin.run(failed, "get", "config").says("rolled back")
-	accept := []string{"accept-loss", "1", "--from", monday}
-	acceptor.run(ok, append(accept, "--confirm", acceptor.token(accept...))...)
-	c.each(c.Nodes(), c.Kill)
-	return restore
+	return monday, restore
 }
 
 // restoresOnly confirms a restore that must leave something out, and checks what the object then holds.
@@ -55,13 +61,53 @@ func TestARestoreLeavesOutWhatAnotherAdminsLossHasGivenUp(t *testing.T) {
 	admin.restoresOnly(append(restore, oldClusterIsOff), "kept")
 }
 
-func TestARestoreRefusesALossThatOnlyTheAnchorsKnowOf(t *testing.T) {
+func TestARestorePutsItsSourceInDoubtForALossThatOnlyTheAnchorsKnowOf(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1})
 	admin := c.admin()
 	restore := c.giveUpABackedUpVersion(admin.enroll("alice", "--role", "admin"))
 	c.loseRecord()
-	admin.run(failed, append(restore, recordIsLost)...).says("was made by accepting a loss", "restore it with --rehearsal")
+	restore = append(restore, recordIsLost)
+	admin.run(failed, restore...).says("was made by accepting a loss", "IN DOUBT: verdicts of shard 1")
+	admin.restoresDoubting(restore, "config")
+}
+
+// restoresDoubting confirms a restore, and checks that an object can't be read until its next commit.
+func (s shell) restoresDoubting(restore []string, object string) shell {
+	s.t.Helper()
+	dir := s.t.TempDir()
+	restore = append(restore, "--dir", dir)
+	s.run(ok, append(restore, "--confirm", s.token(restore...))...)
+	restored := launch(s.t, dir).admin()
+	restored.run(failed, "get", object).says("can't vouch for the head")
+	restored.put(object, "later")
+	restored.holds(object, "later")
+	backup, _ := restored.backUp()
+	restored.run(ok, "backup", "verify", backup)
+	return restored
+}
+
+func TestARecordThatIsBegunAgainGetsTheCutsOfEarlierLosses(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	admin := c.admin()
+	c.giveUpABackedUpVersion(admin)
+	c.each(c.Nodes(), c.restart)
+	c.loseRecord()
+	admin.run(ok, "record", "restart")
+	if losses := must(c.recordAt(c.Path("record")).Clusters())[0].Losses; len(losses) != 1 || losses[0].Last != math.MaxUint64 {
+		t.Errorf("the record has the cuts %v", losses)
+	}
+}
+
+func TestAcceptLossSaysThatARevokedAdminHasSignedItsBackup(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	admin := c.admin()
+	signed, _ := admin.enroll("alice", "--role", "admin").backUp()
+	admin.run(ok, "revoke", "alice")
+	c.haltAfterBackups()
+	admin.run(failed, "accept-loss", "1", "--from", signed).says("who has been revoked", "--confirm")
 }
 
 func TestARestoreLeavesOutWhatAnEarlierOneHasGivenUp(t *testing.T) {
@@ -83,10 +129,11 @@ func TestARestoreLeavesOutWhatAnEarlierOneHasGivenUp(t *testing.T) {
 	}
 }
 
-func TestASourceThatCannotBeCutStillGivesItsContentsToARehearsal(t *testing.T) {
+func TestAHeadThatCannotBePutBackCostsNoOtherObject(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1, Shards: 1})
 	admin := c.admin()
+	admin.put("other", "intact")
 	admin.put("config", "kept")
 	monday := c.restoreArgs()
 	admin.put("config", "given up")
@@ -100,11 +147,9 @@ func TestASourceThatCannotBeCutStillGivesItsContentsToARehearsal(t *testing.T) {
 	c.each(c.Nodes(), c.Kill)
 	admin.run(ok, append(monday, "--confirm", admin.token(monday...))...)
 
-	refused := slices.Concat(tuesday, []string{oldClusterIsOff})
-	admin.run(failed, append(refused, "--confirm", admin.token(refused...))...).says("a retention has dropped", "restore it with --rehearsal")
-	drill := slices.Concat(tuesday, []string{"--rehearsal"})
-	admin.run(ok, append(drill, "--confirm", admin.token(drill...))...).says("a real restore refuses its source")
-	launch(t, tuesday[len(tuesday)-1]).admin().holds("config", "given up")
+	tuesday = append(tuesday, oldClusterIsOff)
+	admin.run(failed, tuesday...).says("NO HEAD: the last versions of", "config")
+	admin.restoresDoubting(tuesday, "config").holds("other", "intact")
 }
 
 func TestARestoreLeavesOutOfAnArchiveWhatWasGivenUp(t *testing.T) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -75,4 +77,25 @@ func TestARestoreTakesNoForgedBackup(t *testing.T) {
 		admin.run(ok, "backup", "combine", t.TempDir(), restore[2], combined).says("is not signed")
 	}
 	admin.run(failed, append(restore, "--trust-unsigned")...).says("UNKNOWN: It is unknown whether the source is genuine", "add --confirm")
+}
+
+func TestARestoreThatCannotWriteTheRecordLeavesTheOldClusterAsItWas(t *testing.T) {
+	t.Parallel()
+	s3, c := objects.S3For(t), start(t, local.Options{Nodes: 1})
+	admin := c.admin()
+	admin.wrapper = append([]string{"env"}, s3.Env()...)
+	admin.run(ok, "record", "move", objects.Bucket+"/records/")
+	restore := c.restoreArgs()
+	admin.put("config", "after the backup")
+	c.each(c.Nodes(), c.Kill)
+	admin.run(failed, restore...).says("The record at", "ends with entry", "by admin")
+	s3.Inject(func(r *http.Request) objects.Fault {
+		if r.Method == http.MethodPut {
+			return objects.Busy
+		}
+		return objects.None
+	})
+	admin.run(failed, append(restore, "--timeout", "8s", "--confirm", admin.token(restore...))...).says("left the old cluster as it was")
+	c.each(c.Nodes(), c.restart)
+	admin.holds("config", "after the backup")
 }

@@ -108,7 +108,7 @@ func TestAnAgentReportsAgainAfterASalvageHasLostEveryTraceOfItsReport(t *testing
 	c.admin().run(ok, "backup", "create", left, "--salvage").says("NO HEAD")
 
 	a = c.admin().restored("--from", left, "--root-keys", c.Path("node-1/root-keys"), "--rehearsal").appliance("config")
-	a.run(failed, "get", "status").says("could not read the head")
+	a.run(failed, "get", "status").says("can't vouch for the head")
 	version := a.commit("two").Receipt.Version
 	a.agent("", "--report", "status")
 	a.reported(fmt.Sprint(version, " applied"))

@@ -115,7 +115,7 @@ In the last, a repeat without an ID is now a new change, as the manual says.
 |---|---|
 | [loss-names-wrong-kept](bugs/loss-names-wrong-kept.md) | `TestAnEarlierRestoreStartsAfterALaterOneHasServed`, `TestALossNamesNoKeptVersionOfAnotherHistory` |
 | [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md) | `TestThePlanOfARestoreRepeatsItsBackupsGaps` |
-| [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md) | `TestASalvageKeepsTheLastCommitBeforeAPowerCut`, `TestASalvageNamesTheEntriesThatOneDiskCannotVouchFor` |
+| [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md) | `TestARestoreGivesNoVerdictForASalvagesUnprovenEntries`, `TestASalvageNamesTheEntriesThatOneDiskCannotVouchFor` |
 | [salvage-omits-serving-child](bugs/salvage-omits-serving-child.md) | `TestASalvageTakesAChildThatTheMapCallsUnborn` |
 | [salvage-skips-silent-node-unflagged](bugs/salvage-skips-silent-node-unflagged.md) | `TestASalvageNamesANodeThatDoesNotAnswer`, `TestASalvageNamesAStoreThatIsAsideAndNeverOpens` |
 | [salvage-stops-at-log-damage-unflagged](bugs/salvage-stops-at-log-damage-unflagged.md) | `TestASalvagePiecesDamagedLogsTogether`, `TestASalvageNamesWhatFollowsAnEntryThatIsDamagedEverywhere` |

@@ -18,14 +18,14 @@ A rehearsal cut its seeds as a real restore does, although no client takes a ver
 
 ## Fix
 
-Both refusals go through one function. A real restore names the way out, which is to rehearse, and to commit the contents to a new cluster. A rehearsal goes on, and says that it may have changes that were given up, and that a real restore refuses.
+At first a real restore only named a way out, which was to rehearse, and to commit the contents to a new cluster. Independent testing of release 0.6 pointed out that this lost all history and every profile for one object's sake.
 
-We did not give such a head a placeholder, as a salvage does for damaged contents. That would serve only for a contents retention: after a history retention, the source can't say which version the cut kept.
+Now the restore goes on. If only the contents of the version before were dropped, the head gets a placeholder. If its receipt was too, a record of missing versions stands for it, with the number and the hash that the version after has. Either head is doubtful until the next commit, and the plan names the object.
 
 ## Test
 
-`e2e.TestASourceThatCannotBeCutStillGivesItsContentsToARehearsal`
+`store.TestAHeadThatARetentionHasDroppedIsPutBackAsDoubtful` and `e2e.TestAHeadThatCannotBePutBackCostsNoOtherObject`.
 
 ## Cost
 
-The new cluster has no history, and every client needs a new profile. The refusal for a retention comes only once the plan is confirmed, though before anything has changed.
+The plan reads each part that it shortens a second time.

@@ -18,7 +18,7 @@ No byte that is left names the version, or even the object if it had no other.
 
 The version can't come back from those disks. [Any one of the three traces is enough](salvage-puts-head-back.md) to keep it. But the older head no longer passes for current.
 
-If a salvage has passed over some heads, and has a hole in which some request can't be read either, it stores the ranges of those heads' names as a value (`store/salvage_doubts.go`). An object in such a range answers reads and `Open`s with `damaged`, is marked in listings, and is unknown to `fleet status`, until it has a receipt beyond the holes.
+If a salvage has passed over some heads, and has a hole in which some request can't be read either, it stores the ranges of those heads' names as a value (`store/doubts.go`). An object in such a range answers reads and `Open`s with `damaged`, is marked in listings, and is unknown to `fleet status`, until it has a receipt beyond the holes.
 So the next commit ends the doubt with no state for each object, and a range covers objects that have vanished whole. That had been the objection to marking the remade heads one by one.
 Being a value, it goes with repairs, splits, backups and archives, and a seed's digest covers it. `backup combine` takes it out if it fills every hole that lacked a request.
 

@@ -1,6 +1,6 @@
 # Without the anchors, a salvage can apply an entry that never committed
 
-Status: limit
+Status: fixed
 
 ## Who found it
 
@@ -18,7 +18,9 @@ Those two disks are byte for byte those of a group that confirmed the entry, and
 
 While the anchors answer, [they settle it](salvage-ignores-anchors.md). Without them no rule can tell the two histories apart.
 Leaving such entries out [lost each shard's last confirmed commit](salvage-drops-confirmed-commits.md) in every power cut.
-So a salvage keeps such entries, and says that it does not know: unless most of each member's anchors are warm, it names them under `UNKNOWN`, as do the plans of `accept-loss` and `restore`. That output says why they are kept, what may be wrong with that, and lists each ID that they would decide.
+So a salvage keeps such entries, and says that it does not know: unless most of each member's anchors are warm, it names them under `UNKNOWN`, as do the plans of `accept-loss` and `restore`.
+
+Up to release 0.6 the new epoch then applied them, and independent testing got a receipt for an ID that had been told `closed`. The argument below allows only for applying or dropping them in silence. There is a third answer, which is to say that it does not know. The new epoch's log now ends before the first such ID, so those are too old to tell. The heads that they might have moved are doubtful, so no older version passes for the last. The salvage itself keeps the entries, and `backup extract` gives their contents.
 
 ## Why no design removes the window
 
@@ -34,16 +36,16 @@ So a design chooses only which of the two it risks, and how many machines step 4
 
 | Before the reply | Step 4 takes | The salvage risks | Each commit pays |
 |---|---|---|---|
-| The entry is synced and anchored (today) | The anchors, and the disks that replaced the entry | A second verdict, for IDs that it names | |
+| The entry is synced and anchored, and is applied (release 0.6) | The anchors, and the disks that replaced the entry | A second verdict, for IDs that it names | |
 | The leader also syncs a mark of the commit | The anchors and the leader's disk | A confirmed commit | A sync |
 | A majority also syncs that mark | The anchors and most disks | A confirmed commit | A sync and a round trip |
 
-The proof does not say that today's choice is the best. With the last row, a salvage that has most disks as they last were would be exact. But it could not know that it has them, and every commit would pay.
-Today's choice errs only if a replica stops between its sync and its anchoring, comes back on another disk, helps to replace the entry, and the anchors and all later disks are then lost while that first disk is found. The second row errs when one disk goes with the anchors.
+The proof does not say that the first row is the best. With the last row, a salvage that has most disks as they last were would be exact. But it could not know that it has them, and every commit would pay.
+The first row errs only if a replica stops between its sync and its anchoring, comes back on another disk, helps to replace the entry, and the anchors and all later disks are then lost while that first disk is found. The second row errs when one disk goes with the anchors.
 
 ## What was tried
 
-The second row was built as a prototype. At 100 commits a second, p50 went from 2.4–2.8 ms to 2.7–3.6 ms, in three runs each on two busy cores. With the anchors and the leader's disk destroyed, it gave up confirmed commits that are kept today, and it would on all disks that release 0.5 wrote last.
+The second row was built as a prototype. At 100 commits a second, p50 went from 2.4–2.8 ms to 2.7–3.6 ms, in three runs each on two busy cores. With the anchors and the leader's disk destroyed, it gave up confirmed commits that the first row keeps, and it would on all disks that release 0.5 wrote last.
 
 A salvage could also tell the histories apart if a node recorded the anchoring on its disk before it acknowledged. A prototype of the writing half was tried, and dropped. It synced a second record after each anchoring, and sent no relays, since those acknowledge before the node knows of the anchoring. The record's own format and the salvage's half were not built.
 
@@ -55,8 +57,8 @@ That does not show the design to be unsound. But it can't help disks that releas
 
 ## Test
 
-`replica.TestASalvageWithoutAnchorsKeepsAWriteInDoubtAsUnproven`, `scenario.TestASalvageSaysWhenOnlyTheDisksVouchForItsLastEntries` and `recoverycmd.TestASalvageSaysWhatIsKnownOfItsUnprovenEntries`. `scenario.TestASalvageKeepsTheLastCommitBeforeAPowerCut` shows why the entries are kept.
+`replica.TestASalvageWithoutAnchorsKeepsAWriteInDoubtAsUnproven`, `scenario.TestASalvageSaysWhenOnlyTheDisksVouchForItsLastEntries` and `recoverycmd.TestASalvageSaysWhatIsKnownOfItsUnprovenEntries`. `scenario.TestARestoreGivesNoVerdictForASalvagesUnprovenEntries` and `TestALossGivesNoVerdictForASalvagesUnprovenEntries` show the fix.
 
 ## Cost
 
-None.
+After a power cut and a salvage without warm anchors, each shard's last commits are too old to tell, though most were confirmed. Their objects can't be read until they are committed again. `accept-loss` reads such a part once more.

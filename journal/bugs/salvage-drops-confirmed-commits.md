@@ -28,7 +28,7 @@ A group that lives on never relies on the inference: a seed takes such entries a
 
 ## Test
 
-`scenario.TestASalvageKeepsTheLastCommitBeforeAPowerCut`, `scenario.TestASalvageNamesTheEntriesThatOneDiskCannotVouchFor` and `replica.TestASalvageCountsOnlyWhatNoLeaderCouldHaveUndone`.
+`scenario.TestARestoreGivesNoVerdictForASalvagesUnprovenEntries`, `scenario.TestASalvageNamesTheEntriesThatOneDiskCannotVouchFor` and `replica.TestASalvageCountsOnlyWhatNoLeaderCouldHaveUndone`.
 
 ## Cost
 

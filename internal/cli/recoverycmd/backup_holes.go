@@ -48,16 +48,22 @@ func describeHoles(part *pb.Part, c rescue.Census) string {
 	for _, hole := range reportHoles(part) {
 		fmt.Fprintf(&b, "HOLE: no copy of shard %d could read the records of entries %d to %d. Their IDs become too old to tell.\n", part.Shard.GetId(), hole.First, hole.Last)
 	}
-	for _, r := range reportDoubts(c) {
+	doubts := reportDoubts(c)
+	for _, r := range doubts[:min(len(doubts), maxNamed)] {
 		names := fmt.Sprintf("from %q", r.From)
 		if before, isAfter := strings.CutSuffix(r.From, "\x00"); isAfter {
 			names = fmt.Sprintf("after %q", before)
 		}
-		if r.Until != "" {
+		if r.Until == r.From+"\x00" {
+			names = fmt.Sprintf("named %q", r.From)
+		} else if r.Until != "" {
 			names += fmt.Sprintf(" and before %q", r.Until)
 		}
-		fmt.Fprintf(&b, "NO HEAD: a salvage may have lost the last versions of shard %d's objects %s, or whole objects. "+
+		fmt.Fprintf(&b, "NO HEAD: a salvage or a restore may have lost the last versions of shard %d's objects %s, or whole objects. "+
 			"Unless it has been written since, reading one fails as damaged.\n", part.Shard.GetId(), names)
+	}
+	if len(doubts) > maxNamed {
+		fmt.Fprintf(&b, "NO HEAD: %d more, which `backup verify --json` lists\n", len(doubts)-maxNamed)
 	}
 	for _, m := range c.Missing[:min(len(c.Missing), maxNamed)] {
 		if m.First == m.Last {
@@ -83,8 +89,8 @@ func describeUnproven(part *pb.Part, c rescue.Census) string {
 	if len(c.Unproven) == 0 {
 		return b.String() + "They are kept, and decide no ID.\n"
 	}
-	b.WriteString("They are kept, since their callers may hold those verdicts. If a disk that is gone had replaced them, a caller may instead have been told " +
-		"another verdict, such as closed for an ID that now commits. Start the anchors and salvage again, or ask the callers of these IDs:\n")
+	b.WriteString("A disk that is gone may have replaced them, so a restore or a loss leaves them out. These IDs are then too old to tell, and reading an object " +
+		"that one would commit to fails as damaged until its next commit. `backup extract` gives the contents. To keep them, start the anchors, and salvage again with admin.toml:\n")
 	for _, r := range c.Unproven[:min(len(c.Unproven), maxNamed)] {
 		fmt.Fprintf(&b, "UNKNOWN: ID %s of %q\n", r.ID, r.Object)
 	}

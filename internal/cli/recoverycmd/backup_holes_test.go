@@ -29,7 +29,7 @@ func TestASalvageSaysWhatIsKnownOfItsUnprovenEntries(t *testing.T) {
 
 	id := proof.ID{1}
 	census := rescue.Census{Unproven: []rescue.Request{{Object: "config\n", ID: id}}}
-	says(t, describeUnproven(part, census), "They are kept", "closed for an ID that now commits", "ID "+id.String()+` of "config\n"`)
+	says(t, describeUnproven(part, census), "leaves them out", "too old to tell", "ID "+id.String()+` of "config\n"`)
 	says(t, string(must.Get(json.Marshal(reportPart(part, census)))), `"unproven_entries":2,"unproven_ids":[{"object":"config\n","id":"`+id.String())
 }
 

@@ -56,11 +56,8 @@ If the command is interrupted, run it again.`,
 				return err
 			}
 			if reportArchive(source) == nil {
-				doubt, suspect := rescue.JudgeSignature(plan.Backup, admin.CA, new(adminrecord.State))
-				if suspect && !*trustUnsigned {
-					return rescue.ErrSuspect(doubt)
-				} else if doubt != "" {
-					cli.Note(cmd, "UNKNOWN whether the source is genuine, since %s", doubt)
+				if err := judgeSigner(c, admin, plan, *trustUnsigned); err != nil {
+					return err
 				}
 			}
 			if !plan.ConfirmedBy(*confirm) {
@@ -87,11 +84,29 @@ If the command is interrupted, run it again.`,
 	return advisingOnDamage(cmd)
 }
 
+// judgeSigner weighs a backup's signature by the record, as a restore does. A rehearsal has none.
+func judgeSigner(c *cli.Invocation, admin *rescue.Admin, plan *rescue.Plan, trustUnsigned bool) (err error) {
+	record := new(adminrecord.State)
+	if admin.CA.Rehearsal() == "" {
+		if _, record, err = c.Keeper().Read(c.Ctx); err != nil {
+			return fmt.Errorf("a loss must be recorded before its new shard serves: %w", err)
+		}
+	}
+	doubt, suspect := rescue.JudgeSignature(plan.Backup, admin.CA, record)
+	if suspect && !trustUnsigned {
+		return rescue.ErrSuspect(doubt)
+	} else if doubt != "" {
+		cli.Note(c.Cmd, "UNKNOWN whether the source is genuine, since %s", doubt)
+	}
+	plan.Unsigned = doubt
+	return nil
+}
+
 func planJSON(p *rescue.Plan) any {
 	return map[string]any{
 		"shard": p.Shard, "problem": p.Problem, "replicas": p.Replicas, "backup_taken": time.UnixMilli(p.Backup.TakenMs).UTC(),
 		"backup_shard": p.Part.LogOf().Id, "backup_index": p.Part.Log.LastIndex, "promised_index": p.Promised,
-		"parts": []partReport{reportPart(p.Part, p.Census)}, "lost_child": p.Child, "spared_child": p.SparedChild,
+		"parts": []partReport{reportPart(p.Stored, p.Census)}, "lost_child": p.Child, "spared_child": p.SparedChild,
 		"unborn": p.Unborn, "begun": p.Begun, "confirm": p.Token(),
 	}
 }
@@ -130,7 +145,7 @@ func describePlan(p *rescue.Plan) string {
 	default:
 		b.WriteString("MISSING: whatever was decided after that. No replica that answers can tell how much.\n")
 	}
-	b.WriteString(describeGaps(p.Part, p.Census) + describeUnproven(p.Part, p.Census))
+	b.WriteString(describeGaps(p.Part, p.Census) + describeUnproven(p.Stored, p.Census))
 	if kept == 0 {
 		fmt.Fprintf(&b, "That is ALL of shard %d. Any backup from when it served has more.\n", p.Shard)
 	} else if !p.Part.Current {

@@ -18,6 +18,7 @@ func TestThePlanForAnUnbornChildNamesWhatItsReplicasStillHave(t *testing.T) {
 			Shard: 3, Unborn: true, Backup: new(pb.Backup), Replicas: []rescue.Replica{{Node: "node-2", Committed: 22}},
 			Part: &pb.Part{Shard: &pb.ShardInfo{Id: from}, Log: &pb.Offer{LastIndex: 43}},
 		}
+		plan.Stored = plan.Part
 		must.Equal(t, strings.Contains(describePlan(plan), "node-2 STILL HAS"), named)
 	}
 }
@@ -29,9 +30,9 @@ func TestAPlanDoesNotMeasureAChildByItsParentsLog(t *testing.T) {
 			Shard: 3, Backup: new(pb.Backup), Promised: 50,
 			Part: &pb.Part{Shard: &pb.ShardInfo{Id: 3}, Source: &pb.ShardInfo{Id: from}, Log: &pb.Offer{LastIndex: 43}},
 		}
-		plan.Census.NewestMillis = 1
+		plan.Stored, plan.Census.NewestMillis = plan.Part, 1
 		restore := &deploy.Restore{RestorePlan: &rescue.RestorePlan{Backup: &pb.Backup{Parts: []*pb.Part{plan.Part}}}}
-		restore.Evidence.Censuses = []rescue.Census{plan.Census}
+		restore.Evidence.Source, restore.Evidence.Censuses = restore.Backup, []rescue.Census{plan.Census}
 		must.Equal(t, strings.Contains(describePlan(plan), "every verdict"), own)
 		must.Equal(t, strings.Contains(describeSalvage(restore), "every verdict"), own)
 		must.Equal(t, strings.Contains(describeSalvage(restore), "entry 43 of shard 3"), own)
@@ -44,6 +45,7 @@ func TestAPlanInJSONNamesAllThatItsSourceLacks(t *testing.T) {
 	plan := &rescue.Plan{Shard: 2, Child: 3, Backup: new(pb.Backup), Part: &pb.Part{
 		Shard: &pb.ShardInfo{Id: 2}, Log: &pb.Offer{LastIndex: 43}, Holes: []*pb.Hole{{From: 7 * store.MaxRecords, To: 9 * store.MaxRecords}}, Unread: []string{"node-3"},
 	}}
+	plan.Stored = plan.Part
 	plan.Census.Lost, plan.Census.Missing = 4, []store.MissingVersions{{Object: "config", First: 1, Last: 2}}
 	shown := string(must.Get(json.Marshal(planJSON(plan))))
 	for _, want := range []string{`"lost_child":3`, `"lost_contents":4`, `"unread":["node-3"]`, `"first_entry":7,"last_entry":8`, `"object":"config"`} {

@@ -28,14 +28,17 @@ func restoreToken(b *pb.Backup, rehearsal bool) string {
 }
 
 // planToken ends the token of a restore that has found other clusters than the first, machines that it does not know,
-// verdicts to leave out, or a source that may not be genuine.
+// verdicts to leave out or to put in doubt, or a source that may not be genuine.
 func planToken(p *rescue.RestorePlan) string {
-	if len(p.Rivals)+len(p.Shortened) == 0 && p.Strangers+p.Unsigned == "" {
+	if len(p.Rivals)+len(p.Shortened)+len(p.Doubted) == 0 && p.Strangers+p.Unsigned == "" {
 		return ""
 	}
 	shown := fmt.Append(nil, p.Rivals, p.Strangers, p.Unsigned)
 	for _, s := range p.Shortened {
 		shown = fmt.Append(shown, " ", s.Part, s.Earliest.Shard, s.Earliest.Index)
+	}
+	for _, s := range p.Doubted {
+		shown = fmt.Append(shown, " doubted ", s.Part, s.Earliest.Shard, s.Earliest.Index)
 	}
 	digest := sha256.Sum256(shown)
 	return fmt.Sprintf("%s%010d", rivalsFollow, binary.BigEndian.Uint32(digest[:]))

@@ -237,6 +237,8 @@ func (w *world) readEverywhere(mayBeMoving bool) {
 		s, err := w.start(1)(where).Read(w.Context())
 		if errors.Is(err, ErrAbsent) && where != w.named && where != w.places[0] || errors.Is(err, ErrShort) && mayBeMoving {
 			continue
+		} else if errors.Is(err, ErrDamaged) && w.hasOnlyAnAbandonedCopy(where) {
+			continue
 		} else if err != nil {
 			w.Fatalf("from %s: %v", where, err)
 		}
@@ -253,6 +255,12 @@ func (w *world) readEverywhere(mayBeMoving bool) {
 			}
 		}
 	}
+}
+
+// hasOnlyAnAbandonedCopy reports whether a place has never had the record's first entry, so that no map or backup can name it.
+func (w *world) hasOnlyAnAbandonedCopy(where string) bool {
+	held := must.Get(w.start(1)(where).holdings(w.Context(), &Entry{RecordEntry: new(pb.RecordEntry)}))
+	return !held.begun && where != w.named && where != w.places[0]
 }
 
 // damage spoils one object, up to the marked one, and checks that a read fails. It then puts the object back.

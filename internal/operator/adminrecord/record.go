@@ -63,6 +63,8 @@ type Record struct {
 	open  func(where string) (blob.Store, error)
 	admin *pki.Credentials
 	seen  []*pb.RecordMark
+	// listed is where the place ended when it was last read, or nil if that has failed or not been tried.
+	listed *pb.RecordMark
 	// timeout bounds each write. It is 0 if only the context does.
 	timeout time.Duration
 }
@@ -117,23 +119,32 @@ func (r *Record) objectName(series uint32, number uint64) string {
 // end returns the series and the number of the last object, or zeros. It lists only those from a mark on, which may be nil.
 // It does not look for gaps, since a listing may miss an object that is made meanwhile, and yet show the next.
 func (r *Record) end(ctx context.Context, from *pb.RecordMark) (*pb.RecordMark, error) {
-	prefix, after, last := r.admin.CA.FileTag()+"/", "", new(pb.RecordMark)
+	last := new(pb.RecordMark)
+	if err := r.list(ctx, from, func(series uint32, number uint64) { last.Series, last.Number = series, number }); err != nil {
+		return nil, err
+	}
+	return last, nil
+}
+
+// list visits the entries in order, from a mark on, which may be nil.
+func (r *Record) list(ctx context.Context, from *pb.RecordMark, visit func(series uint32, number uint64)) error {
+	prefix, after := r.admin.CA.FileTag()+"/", ""
 	if from != nil {
 		after = r.objectName(from.Series, from.Number-1)
 	}
 	for object, err := range r.store.List(ctx, prefix, after) {
 		if err != nil {
-			return nil, r.fail(ErrUnreachable, "%v", err)
+			return r.fail(ErrUnreachable, "%v", err)
 		}
 		r.progress()
 		var series uint32
 		var thousands, rest uint64
 		_, _ = fmt.Sscanf(object.Name[len(prefix):], "%d/%d/%d", &series, &thousands, &rest) // Any other file fails the comparison.
 		if number := 1000*thousands + rest; number > 0 && object.Name == r.objectName(series, number) {
-			last.Series, last.Number = series, number
+			visit(series, number)
 		}
 	}
-	return last, nil
+	return nil
 }
 
 // get reads one entry, and verifies all that it says of itself.
@@ -175,6 +186,7 @@ func (r *Record) lastHere(ctx context.Context) (*Entry, error) {
 	if err == nil && end.Number == 0 && newest != nil {
 		end, err = r.end(ctx, nil)
 	}
+	r.listed = end
 	if err != nil {
 		return nil, err
 	}
@@ -227,8 +239,12 @@ func (r *Record) last(ctx context.Context) (*Entry, error) {
 		if err != nil {
 			return nil, r.fail(ErrUnreachable, "it has moved: %v", err)
 		}
-		r.store, moved = store, last.Mark()
+		from := *r
+		r.store, r.listed, moved = store, nil, last.Mark()
 		r.Require(moved)
+		if err := r.finishStoppedMove(ctx, &from, last); err != nil {
+			return nil, err
+		}
 	}
 }
 
@@ -254,6 +270,11 @@ func (r *Record) Read(ctx context.Context) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r.readUpTo(ctx, last)
+}
+
+// readUpTo is Read for the entries in this place, of which the last has been read.
+func (r *Record) readUpTo(ctx context.Context, last *Entry) (*State, error) {
 	entries := make([]*Entry, last.Number)
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(readsAtOnce)
@@ -283,14 +304,19 @@ func (r *Record) Read(ctx context.Context) (*State, error) {
 	return s, nil
 }
 
+// Listed reports whether the last reading has seen where the place ends, even if it has then failed.
+func (r *Record) Listed() bool { return r.listed != nil }
+
 // Begin makes the first entry of a series, and returns it. It fails with ErrChanged if the place has this cluster's record already,
-// unless the origin is LOSS. That series comes after every one in the place, and after those of the required marks.
-func (r *Record) Begin(ctx context.Context, origin pb.RecordEntry_Origin, e *pb.RecordEntry) (*Entry, error) {
-	end, err := r.end(ctx, nil)
-	if err != nil {
-		return nil, err
+// unless the origin is LOSS. That series comes after those of the required marks, and after every one that the last reading has seen.
+// It fails with ErrChanged if another has been begun since that reading, so it never hides one that its caller knows nothing of.
+func (r *Record) Begin(ctx context.Context, origin pb.RecordEntry_Origin, e *pb.RecordEntry) (_ *Entry, err error) {
+	if !r.Listed() {
+		if r.listed, err = r.end(ctx, nil); err != nil {
+			return nil, err
+		}
 	}
-	series := end.Series
+	series := r.listed.Series
 	for _, mark := range r.seen {
 		series = max(series, mark.Series)
 	}
@@ -298,6 +324,12 @@ func (r *Record) Begin(ctx context.Context, origin pb.RecordEntry_Origin, e *pb.
 		series = max(series, 1) // The lost one had a number, even if nothing names it.
 	} else if series > 0 {
 		return nil, r.fail(ErrChanged, "it has been begun already")
+	}
+	// Two admins may know of different series. Each takes every number on the way to its own, so they meet at the first.
+	for skipped := r.listed.Series + 1; skipped <= series; skipped++ {
+		if _, err := r.put(ctx, &pb.RecordEntry{Origin: origin, Series: skipped, Number: 1, Serving: new(e.GetServing()), MovedTo: e.MovedTo}); err != nil {
+			return nil, err
+		}
 	}
 	e = e.CloneVT()
 	e.Origin, e.Series, e.Number, e.Serving = origin, series+1, 1, new(e.GetServing())

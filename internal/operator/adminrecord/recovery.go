@@ -31,6 +31,8 @@ type Cluster struct {
 	Dir string
 	// Cuts say what its restore has kept. They are nil if that was not recorded.
 	Cuts []*pb.HistoryCut
+	// UnsureCuts are those beyond which its restore has put verdicts in doubt.
+	UnsureCuts []*pb.HistoryCut
 	// Losses are the cuts of its accepted losses, and FloorMillis is the highest floor that any cut has left.
 	Losses      []*pb.HistoryCut
 	FloorMillis int64
@@ -68,7 +70,7 @@ func (s *State) applyRecovery(e *pb.RecordEntry) {
 		}
 		// A restore whose nodes fetch keeps its tag when it is repeated. Only its last claim has made folders.
 		s.clusters = slices.DeleteFunc(s.clusters, func(c *Cluster) bool { return c.Tag == s.Serving && !c.MayHaveServed })
-		s.clusters = append(s.clusters, &Cluster{Tag: s.Serving, Dir: restore.Dir, Cuts: restore.Cuts, Unstarted: true})
+		s.clusters = append(s.clusters, &Cluster{Tag: s.Serving, Dir: restore.Dir, Cuts: restore.Cuts, UnsureCuts: restore.UnsureCuts, Unstarted: true})
 	}
 	c := FindCluster(s.clusters, s.Serving)
 	switch {
@@ -85,6 +87,11 @@ func (s *State) applyRecovery(e *pb.RecordEntry) {
 	c.Losses = slices.DeleteFunc(c.Losses, func(cut *pb.HistoryCut) bool { return slices.Contains(r.GetNeverServed(), cut.Heir) })
 	if r.GetLoss() != nil {
 		c.Losses = append(c.Losses, r.Loss)
+	}
+	for _, cut := range r.GetMapLosses() {
+		if !slices.ContainsFunc(c.Losses, func(known *pb.HistoryCut) bool { return known.Heir == cut.Heir }) {
+			c.Losses = append(c.Losses, cut)
+		}
 	}
 	c.FloorMillis = max(c.FloorMillis, r.GetFloorMs())
 	c.MayHaveServed = c.MayHaveServed || r.GetStartsUnasked() || r.GetStart() != nil

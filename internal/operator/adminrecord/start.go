@@ -9,14 +9,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// This file gives a cluster its record: at init, at the end of an upgrade, in another place, and anew after its loss.
+// This file gives a cluster its record: at init, at the end of an upgrade, and anew after its loss.
 
 // Choose returns the place for a cluster that has none yet: the given one, or else the environment's.
 // Only a development cluster has a default, in the directory of its first admin's profile. That directory may be empty.
@@ -51,10 +49,10 @@ func Init(ctx context.Context, where string, admin *pki.Credentials, first *pb.C
 	}, nil
 }
 
-// checkWritable makes and deletes an object, so that a step that can't be undone does not rest on a place that takes none.
-func (r *Record) checkWritable(ctx context.Context) error {
+// CheckWritable makes and deletes an object that is larger than most entries, so that a step that can't be undone does not rest on a place that takes none.
+func (r *Record) CheckWritable(ctx context.Context) error {
 	name := r.admin.CA.FileTag() + "/test-" + rand.Text()
-	if err := r.create(ctx, name, nil); err != nil {
+	if err := r.create(ctx, name, make([]byte, 16<<10)); err != nil {
 		return r.fail(ErrUnreachable, "%v", err)
 	}
 	_ = r.store.Delete(ctx, name) // A bucket may well forbid that, and readers pass over the object.
@@ -109,7 +107,7 @@ func (k *Keeper) choose(ctx context.Context, m *pb.ClusterMap, given string) (*R
 	if err != nil {
 		return nil, err
 	}
-	return r, r.checkWritable(ctx)
+	return r, r.CheckWritable(ctx)
 }
 
 // begin starts a series for the running cluster, fills it, and has the map name it.
@@ -124,25 +122,6 @@ func (k *Keeper) begin(ctx context.Context, r *Record, origin pb.RecordEntry_Ori
 		return err
 	}
 	return k.syncTo(ctx, r, m, nil, true)
-}
-
-// Move copies the record to another place, where it goes on. The old place then leads there. It is safe to repeat, and returns the place.
-func (k *Keeper) Move(ctx context.Context, given string) (string, error) {
-	m, from, err := k.open(ctx)
-	if err != nil {
-		return "", err
-	}
-	to, err := k.choose(ctx, m, given)
-	if err != nil {
-		return "", err
-	}
-	if to.Place() != from.Place() {
-		if err := k.moveEntries(ctx, m, from, to); err != nil {
-			return "", err
-		}
-	}
-	to.Require(m.RecordMark())
-	return to.Place(), k.syncTo(ctx, to, m, nil, true)
 }
 
 func (k *Keeper) open(ctx context.Context) (*pb.ClusterMap, *Record, error) {
@@ -175,76 +154,6 @@ func (k *Keeper) Read(ctx context.Context) (where string, _ *State, _ error) {
 	return r.Place(), s, err
 }
 
-// moveEntries closes the record in its old place, so that no entry can be left behind, and then copies it.
-func (k *Keeper) moveEntries(ctx context.Context, m *pb.ClusterMap, from, to *Record) error {
-	last, err := from.lastHere(ctx)
-	for err == nil && last.MovedTo == "" {
-		last, err = k.close(ctx, m, from, to)
-		if errors.Is(err, ErrChanged) {
-			last, err = from.lastHere(ctx)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	if last.MovedTo != to.Place() {
-		return fmt.Errorf("the record is being moved to %s: first repeat that move", last.MovedTo)
-	}
-	// The last entry goes first, since a start of the record must never pass for the whole.
-	if err := to.storeEntry(ctx, last); err != nil {
-		return fmt.Errorf("the record takes no entry until you run this again: %w", err)
-	}
-	copiers, copying := errgroup.WithContext(ctx)
-	copiers.SetLimit(readsAtOnce)
-	for number := uint64(1); number < last.Number && copying.Err() == nil; number++ {
-		copiers.Go(func() error {
-			e, err := from.get(copying, last.Series, number)
-			if err != nil {
-				return err
-			}
-			return to.storeEntry(copying, e)
-		})
-	}
-	if err := cmp.Or(copiers.Wait(), context.Cause(ctx)); err != nil {
-		return fmt.Errorf("the record takes no entry until you run this again: %w", err)
-	}
-	if _, err := to.Claim(ctx, last, new(pb.RecordEntry)); err != nil && !errors.Is(err, ErrChanged) { // An interrupted move may have got this far.
-		return err
-	}
-	return nil
-}
-
-// close adds the entry that leads to the new place, if the record is whole and that place has nothing else.
-func (k *Keeper) close(ctx context.Context, m *pb.ClusterMap, from, to *Record) (*Entry, error) {
-	opened := from.store
-	s, err := from.Read(ctx)
-	if from.store != opened { // Another admin has just moved it.
-		from.store = opened
-		return nil, ErrChanged
-	}
-	if err == nil {
-		err = from.checkServing(s.Head, m.RestoreTag())
-	}
-	if err != nil {
-		return nil, err
-	}
-	end, err := to.end(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	// An earlier place of the record has a start of it, which ends with the entry that led away.
-	if end.Number > 0 && end.Series >= s.Head.Series {
-		there, err := to.get(ctx, end.Series, end.Number)
-		if err == nil && (there.MovedTo == "" || from.checkMark(ctx, there.Mark(), s.Head) != nil) {
-			err = fmt.Errorf("nothing has changed, since %s has entries of this cluster already: name an empty place", to.Place())
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return from.Claim(ctx, s.Head, &pb.RecordEntry{MovedTo: to.Place()})
-}
-
 // ErrIntact means that a restart would give up a record that can be read.
 var ErrIntact = errors.New("the record is intact")
 
@@ -272,7 +181,9 @@ func (k *Keeper) Restart(ctx context.Context, given string, force bool) (where s
 	}
 	r.Require(m.RecordMark())
 	leads = old != nil && old.Place() == r.Place()
-	if old != nil && !leads { // Earlier backups name the old place.
+	if leads { // A series that a restore has begun since that reading must not be hidden.
+		r.listed = old.listed
+	} else if old != nil { // Earlier backups name the old place.
 		sign, err := old.Begin(ctx, pb.RecordEntry_LOSS, &pb.RecordEntry{MovedTo: r.Place()})
 		k.progress()
 		if err == nil {

@@ -44,6 +44,10 @@ type State struct {
 
 	recoveries
 
+	// beforeRestore counts until the last restore's cluster may have served. That restore's own changes begin at foundUntil in Log.
+	beforeRestore Served
+	foundUntil    int
+
 	// revoked has the number of each name's last revocation.
 	revoked map[string]uint64
 	// imported has the digests of the old files that have been imported.
@@ -80,16 +84,20 @@ func (s *State) Add(e *Entry) error {
 
 // Apply takes what an entry says. By itself, it shows what the state would be with an entry that has not been stored.
 func (s *State) Apply(e *pb.RecordEntry) error {
+	var err error
+	if restore := e.Recovery.GetRestore(); restore != nil && e.Access != nil {
+		err = s.applyRestoredLog(e, restore)
+	} else if e.Access != nil {
+		err = s.applyLog(e.AccessChanges, e.Access)
+	}
+	if err != nil {
+		return err
+	}
 	if e.Serving != nil {
 		s.Serving = *e.Serving
 	}
 	if e.MapVersion > 0 || e.Recovery.GetRestore() != nil {
 		s.MapVersion = e.MapVersion
-	}
-	if e.Access != nil {
-		if err := s.applyLog(e.AccessChanges, e.Access); err != nil {
-			return err
-		}
 	}
 	s.AskedRootKey = cmp.Or(e.AskedRootKey, s.AskedRootKey)
 	s.addAddresses(e.NodeAddresses, e.AnchorAddresses)

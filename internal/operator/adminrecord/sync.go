@@ -1,6 +1,7 @@
 package adminrecord
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,14 +75,24 @@ func (k *Keeper) AskRootKey(ctx context.Context, id string) error {
 	return k.Add(ctx, &pb.RecordEntry{AskedRootKey: id})
 }
 
-// Lags reports whether the record lacks the machines of a map that the cluster has shown, or this admin's old files.
+// Lags reports whether the record lacks the machines or the losses of a map that the cluster has shown, or this admin's old files.
 // It does not use the record's place.
 func (k *Keeper) Lags(m *pb.ClusterMap) bool {
 	if m.RecordPlace() == "" {
 		return false
 	}
 	o, err := ReadOldFiles(k.Admin)
-	return m.RecordMark().GetAddresses() != m.AddressesHash() || err != nil || len(o.Paths) > 0
+	return m.RecordMark().GetAddresses() != m.AddressesHash() || len(unmarkedLosses(m, m.RecordMark().GetSeries())) > 0 || err != nil || len(o.Paths) > 0
+}
+
+// unmarkedLosses returns the cuts of all of a map's losses, unless its mark says that a series of the record has them.
+// A record that was begun after a loss lacks that one's, and the access log does not have its range.
+func unmarkedLosses(m *pb.ClusterMap, series uint32) []*pb.HistoryCut {
+	cuts, mark := m.AcceptedLosses(), m.RecordMark()
+	if mark.GetSeries() == series && int(mark.GetLosses()) == len(cuts) {
+		return nil
+	}
+	return cuts
 }
 
 // Add is Sync that also appends an entry, which may be nil. A rehearsal records nothing.
@@ -125,7 +136,7 @@ func (k *Keeper) syncTo(ctx context.Context, r *Record, m *pb.ClusterMap, e *pb.
 		return err
 	}
 	mark, where := head.Mark(), ""
-	mark.Addresses = m.AddressesHash()
+	mark.Addresses, mark.Losses = m.AddressesHash(), uint32(len(m.AcceptedLosses()))
 	if isNew || r.Place() != opened && r.Place() != m.RecordPlace() {
 		where = r.Place()
 	}
@@ -153,8 +164,9 @@ func (k *Keeper) copyLog(ctx context.Context, r *Record, m *pb.ClusterMap, more 
 		if err != nil {
 			return nil, err
 		}
+		losses := unmarkedLosses(m, head.Series)
 		// A new CA's first entry is what shuts the former one out of the record.
-		if head.Access.GetNumber() >= m.Access.GetNumber() && more == nil && head.CA().Equal(r.admin.CA.Key()) {
+		if head.Access.GetNumber() >= m.Access.GetNumber() && more == nil && len(losses) == 0 && head.CA().Equal(r.admin.CA.Key()) {
 			if head.Mark().Compare(m.RecordMark()) > 0 { // Its writer may have been killed before it synced.
 				err = r.storeEntry(ctx, head)
 			}
@@ -166,6 +178,10 @@ func (k *Keeper) copyLog(ctx context.Context, r *Record, m *pb.ClusterMap, more 
 		}
 		if done { // The node has answered only once its anchors had that map.
 			e.MapVersion = m.Version
+		}
+		if done && len(losses) > 0 {
+			e.Recovery = cmp.Or(e.Recovery, new(pb.Recovery))
+			e.Recovery.MapLosses = losses
 		}
 		e.AccessChanges, e.Access = changes, &pb.AccessState{Number: end.GetNumber(), Hash: end.GetHash()}
 		added, err := r.Claim(ctx, head, e)

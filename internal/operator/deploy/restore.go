@@ -190,7 +190,7 @@ func (r *Restore) readRecord(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if r.record == nil && !o.Rehearsal && (!named || o.RecordIsLost) { // It could not be begun there.
+	if (r.record == nil || !r.record.Listed()) && !o.Rehearsal && (!named || o.RecordIsLost) { // It could not be begun there.
 		return e.RecordFailure
 	}
 	if e.RecordFailure != nil {

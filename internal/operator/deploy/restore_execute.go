@@ -46,6 +46,9 @@ func (r *Restore) Execute(ctx context.Context) error {
 	if err := errors.Join(r.Objections...); err != nil {
 		return err
 	}
+	if err := r.checkRecordIsWritable(ctx); err != nil {
+		return err
+	}
 	inUse := r.rootKeys.Named(r.Backup.RootKey)
 	others := slices.DeleteFunc(slices.Clone(r.rootKeys), func(key seal.RootKey) bool { return key == inUse[0] })
 	c := newCluster{issuer: r.Evidence.Issuer, rootKeys: slices.Concat(inUse, others)}
@@ -75,6 +78,18 @@ func (r *Restore) Execute(ctx context.Context) error {
 		return c, err
 	})
 	return err
+}
+
+// checkRecordIsWritable comes before the long work, and again just before the old cluster is ended.
+func (r *Restore) checkRecordIsWritable(ctx context.Context) error {
+	if r.Evidence.Rehearsal {
+		return nil
+	}
+	if err := r.record.CheckWritable(ctx); err != nil {
+		return fmt.Errorf("this run has left the old cluster as it was, since it can't write the record: %w. "+
+			"If that place will never take a write again, copy all of it to one that does, and name that with --record", err)
+	}
+	return nil
 }
 
 // prepare takes the first four steps.
@@ -164,6 +179,9 @@ func (r *Restore) Waits() bool {
 
 // endOld ends the old clusters. It can't be undone.
 func (r *Restore) endOld(ctx context.Context) error {
+	if err := r.checkRecordIsWritable(ctx); err != nil {
+		return err
+	}
 	shown := r.RestorePlan
 	for end := time.Now().Add(MemoryWait); ; {
 		if err := r.lookForOld(ctx); err != nil {
@@ -207,7 +225,7 @@ func (r *Restore) decideAgain(shown *rescue.RestorePlan) error {
 	sameCuts := func(a, b rescue.Shortened) bool {
 		return a.Part == b.Part && slices.EqualFunc(a.History, b.History, (*pb.HistoryCut).EqualVT)
 	}
-	if !slices.EqualFunc(r.Shortened, shown.Shortened, sameCuts) {
+	if !slices.EqualFunc(r.Shortened, shown.Shortened, sameCuts) || !slices.EqualFunc(r.Doubted, shown.Doubted, sameCuts) {
 		return errors.New("the old anchors now show other losses than the plan did, so run the command again")
 	}
 	return errors.Join(r.Objections...)

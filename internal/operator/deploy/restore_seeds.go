@@ -15,7 +15,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -93,7 +92,7 @@ func (r *Restore) Room() (room Room) {
 	parts, m := r.Evidence.Source.Parts, r.options.Topology.ClusterMap()
 	for i, part := range parts {
 		room.Dir, room.Dropped = room.Dir+part.Bytes, room.Dropped+r.dropped(i)
-		if r.dropped(i) > 0 || len(r.Shortened) > 0 { // Its seed is written a second time.
+		if r.dropped(i) > 0 || r.seedEdit(i).Needed() { // Its seed is written a second time.
 			room.Dir += part.Bytes - r.dropped(i)
 		}
 	}
@@ -126,22 +125,40 @@ func (r *Restore) cutSeeds(ctx context.Context) (digests [][]byte, _ error) {
 	if err := thinning.ThinSeeds(ctx, seeds, censuses); err != nil {
 		return nil, err
 	}
-	for _, census := range r.Evidence.Censuses {
-		digests = append(digests, census.Seed)
-	}
-	for _, s := range r.Shortened {
-		digest, err := rescue.CutSeed(seeds, r.Backup.Parts[s.Part], s.History)
-		switch {
-		case err == nil:
-			digests[s.Part] = digest
-		case errors.Is(err, store.ErrCannotCut):
-			err = r.CannotLeaveOut(err, r.Evidence.Rehearsal)
+	for i, census := range r.Evidence.Censuses {
+		digest := census.Seed
+		if edit := r.seedEdit(i); edit.Needed() {
+			var err error
+			if digest, err = edit.Rewrite(seeds); err != nil {
+				return nil, err
+			}
 		}
+		digests = append(digests, digest)
+	}
+	return digests, nil
+}
+
+// seedEdit is what the plan takes out of a part, or puts in doubt.
+func (r *Restore) seedEdit(part int) rescue.SeedEdit {
+	historyIn := func(parts []rescue.Shortened) rescue.History {
+		if i := slices.IndexFunc(parts, func(s rescue.Shortened) bool { return s.Part == part }); i >= 0 {
+			return parts[i].History
+		}
+		return nil
+	}
+	return rescue.SeedEdit{Part: r.Evidence.Source.Parts[part], Census: &r.Evidence.Censuses[part], Known: historyIn(r.Shortened), Unsure: historyIn(r.Doubted)}
+}
+
+// Uncuttable reads the parts that are shortened again, and returns the objects whose heads can't be put back whole.
+func (r *Restore) Uncuttable(ctx context.Context) (objects []string, _ error) {
+	for _, s := range r.Shortened {
+		some, err := r.seedEdit(s.Part).Uncuttable(ctx, r.source)
 		if err != nil {
 			return nil, err
 		}
+		objects = append(objects, some...)
 	}
-	return digests, nil
+	return objects, nil
 }
 
 // Close removes the files that only Execute needs.

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +23,7 @@ import (
 // Invariants of a plan that has no objection:
 //   - The new cluster has no verdict that a loss or another restore has given up (decide_history.go), and no access that was taken away.
 //   - No other cluster of its CA can serve, unless the admin has stated something false (decide_ending.go).
+//   - A restore that never started has decided nothing. It can only have raised the floor, or found a revocation (adminrecord/served.go).
 //   - Where the evidence can't show one of those, Unknown says so.
 
 // Evidence is all that a restore knows.
@@ -71,6 +73,8 @@ type RestorePlan struct {
 	Access *Access
 	// Shortened are the parts that have verdicts which were given up.
 	Shortened []Shortened
+	// Doubted are the parts that have verdicts which may have been given up.
+	Doubted []Shortened
 	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
 	SpareRootKeys []string
 	// LaterRootKey is the ID of a key that was put in use after the backup, if the file lacks it.
@@ -85,6 +89,9 @@ type RestorePlan struct {
 
 	// passed has, for each part, the cuts that its log goes on beyond, with or without verdicts.
 	passed []History
+	// askedRootKey and testimony are recorded for a restore that is made in place of this one.
+	askedRootKey string
+	testimony    []*pb.Recovery_Testimony
 }
 
 // FloorByClocks says what follows if a new epoch's floor can't be put above the anchors' ceiling on IDs.
@@ -96,6 +103,7 @@ type decision struct {
 	Evidence
 	*RestorePlan
 	clusters []*adminrecord.Cluster
+	served   adminrecord.Served
 	oldFiles *lineage.Lineage
 	// hasRecord says that the record was read. If it is false, the record is lost, or the cluster never had one.
 	hasRecord bool
@@ -106,6 +114,11 @@ type decision struct {
 // Decide returns the plan. It fails if there is none that an admin could confirm.
 func Decide(e Evidence) (_ *RestorePlan, err error) {
 	d := &decision{Evidence: e, RestorePlan: &RestorePlan{Backup: e.Source.CloneVT()}, hasRecord: e.Record.Head != nil}
+	d.served = e.Record.Served()
+	d.askedRootKey = d.served.AskedRootKey
+	for i, part := range d.Backup.Parts {
+		d.Backup.Parts[i] = e.Censuses[i].Proven(part)
+	}
 	if d.clusters, err = e.Record.Clusters(); err != nil {
 		return nil, err
 	}
@@ -174,27 +187,36 @@ func (d *decision) weighSignature() error {
 // mergeAccess takes the access log, and weighs what the old anchors say of it.
 func (d *decision) mergeAccess() (err error) {
 	m := d.Backup.Map
-	if len(d.Record.Log) == 0 && m.LevelInUse() < pb.Level2 && d.Record.HasLaterSettings(m) {
+	if len(d.served.Log) == 0 && m.LevelInUse() < pb.Level2 && d.Record.HasLaterSettings(m) {
 		carrySettings(m, d.Record.OldSettings)
 	}
-	if d.Access, err = MergeAccess(d.Backup, d.SourceLog, d.Record.Log, d.Record.Outside); err != nil {
+	if d.Access, err = MergeAccess(d.Backup, d.SourceLog, d.served.Log, d.Record.Outside, d.served.Found...); err != nil {
 		return err
 	}
 	if d.Access.Table.Replaced(d.Issuer.CA) && !d.Rehearsal && !d.UseReplacedCA {
 		return errReplacedCA
 	}
-	anchored := d.Old.anchored(d.Access.Machines, d.succeeded)
-	d.vouched = true
-	for _, node := range d.Access.Machines.Nodes {
-		if c := d.clusterOf(node.Name); c != nil && !c.MayHaveServed { // It has anchored nothing.
-			anchored[node.Name] = Anchored{Vouched: true}
-		}
-		d.vouched = d.vouched && anchored[node.Name].Vouched
+	d.testimony = d.Old.testimony(d.Access.Machines, d.succeeded, d.served.Testimony)
+	anchored := map[string]Anchored{}
+	for _, t := range d.testimony {
+		anchored[t.Node] = Anchored{Records: t.Records, Vouched: t.Vouched}
 	}
+	d.vouched = d.Access.vouchedBy(anchored)
 	d.Access.Prove(anchored)
-	d.Access.Proven = d.Access.Proven && !d.RecordWasLost()
-	d.Access.KeepRetirement(d.Issuer, d.Old.Records(anyName))
+	begunAnew := d.Record.Origin == pb.RecordEntry_LOSS && d.served.Last == nil // The record is still as lost as it was for that restore.
+	d.Access.Proven = d.Access.Proven && !begunAnew && !d.RecordWasLost()
+	d.Access.KeepRetirement(d.Issuer, d.anchoredRecords(anyName))
 	return nil
+}
+
+// anchoredRecords returns those of the nodes with some names that the old anchors have shown, to this restore or to one that never started.
+func (d *decision) anchoredRecords(wanted func(node string) bool) (records []*pb.Record) {
+	for _, t := range d.testimony {
+		if wanted(t.Node) {
+			records = append(records, t.Records...)
+		}
+	}
+	return records
 }
 
 func anyName(string) bool { return true }
@@ -260,17 +282,15 @@ func (d *decision) chooseRootKey() error {
 
 // lastRootKey returns the one that was last put in use or asked for. It returns an error too, if nothing orders that and the backup's.
 func (d *decision) lastRootKey(backedUp string) (id string, doubt error) {
-	common := shared(d.SourceLog, d.Record.Log)
-	asked, logged := d.Record.AskedRootKey, lastRootKeyIn(d.Record.Log[common:])
-	switch {
-	case asked == "" && logged != "":
-		return logged, nil
-	case asked == "" || asked == backedUp:
+	common := shared(d.SourceLog, d.served.Log)
+	later := cmp.Or(d.served.AskedRootKey, lastRootKeyIn(d.served.Log[common:]))
+	if later == "" || later == backedUp {
 		return backedUp, nil
-	case lastRootKeyIn(d.SourceLog[common:]) != "" || d.Source.Map.LevelInUse() < pb.Level2 && len(d.Record.Log) == 0:
-		doubt = fmt.Errorf("the backup has the root key %s in use, an admin has asked for %q, and either may be the later one. Name the key with --use-root-key", backedUp, asked)
 	}
-	return asked, doubt
+	if lastRootKeyIn(d.SourceLog[common:]) != "" || d.Source.Map.LevelInUse() < pb.Level2 && len(d.served.Log) == 0 {
+		doubt = fmt.Errorf("the backup has the root key %s in use, an admin has asked for %q, and either may be the later one. Name the key with --use-root-key", backedUp, later)
+	}
+	return later, doubt
 }
 
 func lastRootKeyIn(log [][]byte) string {
@@ -286,12 +306,13 @@ func lastRootKeyIn(log [][]byte) string {
 func (d *decision) raiseCeiling() error {
 	m := d.Backup.Map
 	var anchored int64
-	for _, r := range d.Old.Records(anyName) {
+	for _, r := range d.anchoredRecords(anyName) {
 		anchored = max(anchored, r.IdCeilingMs)
 	}
 	ceiling := max(anchored, m.IDCeiling())
-	for _, c := range d.clusters { // While its floor is ahead of the clocks, a cluster decides IDs just above that.
-		if c.MayHaveServed && c.FloorMillis > 0 {
+	for _, c := range d.clusters {
+		ceiling = max(ceiling, c.FloorMillis-1)
+		if c.MayHaveServed && c.FloorMillis > 0 { // While its floor is ahead of the clocks, a cluster decides IDs just above that.
 			ceiling = max(ceiling, proof.LatestID(0, c.FloorMillis))
 		}
 	}
@@ -321,9 +342,13 @@ func (p *RestorePlan) Map(machines *pb.ClusterMap, seeds [][]byte, now time.Time
 
 // Entry is what the restore claims in the record, but for the access log. The directory is that of a development cluster.
 func (p *RestorePlan) Entry(m *pb.ClusterMap, dir string) *pb.RecordEntry {
-	restore := &pb.Recovery_Restore{Source: p.Backup.Map.RestoreTag(), Dir: dir}
+	restore := &pb.Recovery_Restore{Source: p.Backup.Map.RestoreTag(), Dir: dir, AskedRootKey: p.askedRootKey, Testimony: p.testimony}
+	restore.AddedChanges, restore.EndingChanges = uint32(len(p.Access.others)), uint32(len(p.Access.Replacements()))
+	for _, doubted := range p.Doubted {
+		restore.UnsureCuts = append(restore.UnsureCuts, doubted.History...)
+	}
 	for _, shard := range m.Shards[1:] {
-		restore.Cuts = append(restore.Cuts, cutAt(m, shard))
+		restore.Cuts = append(restore.Cuts, m.CutAt(shard))
 	}
 	// The end of such a log is no point of the true history, and another cluster may have used its IDs and indexes.
 	restore.Cuts = append(restore.Cuts, slices.Concat(p.passed...)...)

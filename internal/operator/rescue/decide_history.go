@@ -4,18 +4,20 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// The source's map has the cuts that came before it, and the record has those that came after. Release 0.5 recorded no cuts of losses,
-// so those are read from the acts in its access log. The anchors can show that a loss is missing, since an heir serves only once
-// a map with its release is anchored.
+// The source's map has the cuts that came before it, and the record has those that came after. A record may lack the cut of a loss
+// from before it was begun, which is then read from the acts in its access log. The anchors can show that a loss is missing,
+// since an heir serves only once a map with its release is anchored.
+//
+// A restore leaves out only what is known to have been given up. What may have been, it keeps and puts in doubt (store/doubts.go).
 
-// Shortened is a part from which a restore leaves out what was given up.
+// Shortened is a part that reaches beyond some cuts.
 type Shortened struct {
 	// Part is its index in the manifest.
 	Part    int
@@ -24,16 +26,35 @@ type Shortened struct {
 	Earliest *pb.HistoryCut
 }
 
-func (d *decision) followHistory() error {
-	later, err := d.laterCuts()
-	if err != nil {
-		if err := d.CannotLeaveOut(err, d.Rehearsal); err != nil {
-			return err
+// laterCuts are those that have followed a source.
+type laterCuts struct {
+	// known are exact. What lies beyond an unsure one may have been given up.
+	known, unsure History
+	// reasons say why some are unsure.
+	reasons []string
+}
+
+// add takes the cuts of a cluster that was made after the source. They concern each of the source's shards, whatever its ID.
+func (c *laterCuts) add(more laterCuts) {
+	ofEveryShard := func(h History) (all History) {
+		for _, cut := range h {
+			all = append(all, &pb.HistoryCut{Heir: math.MaxUint32, First: cut.First, Last: cut.Last, Shard: cut.Shard, Index: cut.Index})
 		}
+		return all
 	}
-	m := d.Source.Map
-	for i, part := range d.Source.Parts {
-		h, own := slices.Clone(later), part.Shard
+	c.known, c.unsure = append(c.known, ofEveryShard(more.known)...), append(c.unsure, ofEveryShard(more.unsure)...)
+	c.reasons = append(c.reasons, more.reasons...)
+}
+
+// doubtAll is for a loss or a restore of which nothing is known.
+func (c *laterCuts) doubtAll(reason string) {
+	c.unsure, c.reasons = append(c.unsure, &pb.HistoryCut{Heir: math.MaxUint32, Last: math.MaxUint64}), append(c.reasons, reason)
+}
+
+func (d *decision) followHistory() error {
+	later, m := d.laterCuts(), d.Source.Map
+	for i, part := range d.Backup.Parts {
+		h, own := slices.Clone(later.known), part.Shard
 		for _, shard := range m.Shards[1:] {
 			if shard.First <= own.Last && own.First <= shard.Last {
 				h = append(h, historyIn(m, shard, part.LogOf().Id)...)
@@ -44,17 +65,18 @@ func (d *decision) followHistory() error {
 		if cut := h.cutBefore(own.First, own.Last, makerOf(part, last), last); cut != nil {
 			d.Shortened = append(d.Shortened, Shortened{Part: i, History: h, Earliest: cut})
 		}
+		if cut := later.unsure.cutBefore(own.First, own.Last, makerOf(part, last), last); cut != nil {
+			d.Doubted = append(d.Doubted, Shortened{Part: i, History: later.unsure.passedBy(part), Earliest: cut})
+		}
 	}
-	return nil
-}
-
-// CannotLeaveOut takes the reason why what was given up has to stay in the source, and returns the refusal.
-// A rehearsal only notes it, since no client takes a verdict from its CA. So the contents of a last copy can always be read.
-func (p *RestorePlan) CannotLeaveOut(reason error, rehearsal bool) error {
-	if !rehearsal {
-		return fmt.Errorf("%w. If it is the only copy, restore it with --rehearsal, and commit the contents from there to a new cluster", reason)
+	if len(d.Doubted) == 0 {
+		return nil
 	}
-	p.Unknown = append(p.Unknown, "This rehearsal may have changes that were given up, and a real restore refuses its source: "+reason.Error())
+	unknown := "It is unknown which of the source's verdicts were given up, since " + strings.Join(slices.Compact(later.reasons), ", and ") + ". A source from after that has no such doubt"
+	if d.Rehearsal { // No client takes a verdict from its CA, so all contents of a last copy can be read there.
+		d.Doubted, unknown = nil, unknown+". A real restore puts them in doubt, and this rehearsal does not"
+	}
+	d.Unknown = append(d.Unknown, unknown)
 	return nil
 }
 
@@ -68,67 +90,59 @@ func (h History) passedBy(part *pb.Part) (passed History) {
 	return passed
 }
 
-const errSecondVerdicts = "The source may have IDs of which clients were told that they can never commit. Use a source from after that"
-
 // laterCuts returns those that have followed the source's map, in its own cluster and in the later ones.
-func (d *decision) laterCuts() (History, error) {
+func (d *decision) laterCuts() laterCuts {
 	m, tag := d.Source.Map, d.Source.Map.RestoreTag()
 	own := adminrecord.FindCluster(d.clusters, tag)
 	later := d.clusters[slices.Index(d.clusters, own)+1:] // If the source's cluster is not known, any may have followed it.
 	if own == nil {
 		own = &adminrecord.Cluster{Tag: tag}
 	}
-	past := losses{known: control.NextShard(m), shards: map[uint32]*pb.ShardInfo{}, held: map[uint32]*pb.HistoryCut{}}
+	past := newLosses()
+	past.known = control.NextShard(m)
 	for _, shard := range m.Shards[1:] {
-		if past.shards[shard.Id] = shard; control.Held(m, shard) {
-			past.held[shard.Id] = cutAt(m, shard)
+		past.shards[shard.Id] = &span{root: shard, first: shard.First, last: shard.Last}
+		if control.Held(m, shard) {
+			past.held[shard.Id] = m.CutAt(shard)
 		}
 	}
-	h, err := d.lossesOf(own, past)
+	for _, child := range m.Shards[1:] {
+		if parent := past.shards[child.Parent]; child.Unborn && parent != nil {
+			parent.last, parent.mayHave = child.First-1, append(parent.mayHave, past.shards[child.Id])
+		}
+	}
+	cuts := d.lossesOf(own, past)
 	for _, c := range later {
 		switch {
-		case err != nil || !c.MayHaveServed || c.Tag == "":
+		case !c.MayHaveServed || c.Tag == "":
 		case c.Cuts == nil:
-			err = fmt.Errorf("the restore %s has replaced the source's cluster, and no record says how much it kept. %s", c.Tag, errSecondVerdicts)
+			cuts.doubtAll(fmt.Sprintf("the restore %s has replaced the source's cluster, and no record says how much it kept", c.Tag))
 		default:
-			var cuts History
-			cuts, err = d.cutsOfRestored(c)
-			h = append(h, cuts...)
+			cuts.add(d.cutsOfRestored(c))
 		}
 	}
-	return h, err
+	return cuts
 }
 
-// cutsOfRestored returns all of a cluster that was made after the source. They concern each of the source's shards, whatever its ID.
-func (d *decision) cutsOfRestored(c *adminrecord.Cluster) (History, error) {
-	past := losses{shards: map[uint32]*pb.ShardInfo{}, held: map[uint32]*pb.HistoryCut{}}
+// cutsOfRestored returns those of a cluster's restore, and of its losses.
+func (d *decision) cutsOfRestored(c *adminrecord.Cluster) laterCuts {
+	past := newLosses()
 	for _, cut := range c.Cuts {
 		if cut.Heir != 0 {
-			past.shards[cut.Heir], past.known = &pb.ShardInfo{Id: cut.Heir, First: cut.First, Last: cut.Last}, max(past.known, cut.Heir+1)
+			past.shards[cut.Heir] = &span{root: &pb.ShardInfo{Id: cut.Heir}, first: cut.First, last: cut.Last}
+			past.known = max(past.known, cut.Heir+1)
 		}
 	}
-	h, err := d.lossesOf(c, past)
-	h = append(h, c.Cuts...)
-	for i, cut := range h {
-		h[i] = cut.CloneVT()
-		h[i].Heir = math.MaxUint32
+	cuts := d.lossesOf(c, past)
+	cuts.known = append(cuts.known, c.Cuts...)
+	if len(c.UnsureCuts) > 0 {
+		cuts.unsure, cuts.reasons = append(cuts.unsure, c.UnsureCuts...), append(cuts.reasons, fmt.Sprintf("the restore %s has put them in doubt", c.Tag))
 	}
-	return h, err
-}
-
-// losses follows one cluster's shards from some moment on.
-type losses struct {
-	// shards has, by ID, the shard of that moment that each later one has come from.
-	shards map[uint32]*pb.ShardInfo
-	// held has the cuts of the heirs that are not known to have been released.
-	held map[uint32]*pb.HistoryCut
-	// first is the ID of the first later shard, and known is above that of every heir that some evidence describes.
-	first, known uint32
-	served       History
+	return cuts
 }
 
 // lossesOf returns the cuts of those of a cluster's losses that may have told a client anything.
-func (d *decision) lossesOf(c *adminrecord.Cluster, l losses) (History, error) {
+func (d *decision) lossesOf(c *adminrecord.Cluster, l *losses) laterCuts {
 	l.first = l.known
 	for _, act := range d.actsOf(c.Tag) { // A recorded cut goes before the act, which lacks its exact range.
 		if act.Kind != "released_shard" || !slices.ContainsFunc(c.Losses, func(cut *pb.HistoryCut) bool { return fmt.Sprint(cut.Heir) == act.Subject }) {
@@ -139,83 +153,29 @@ func (d *decision) lossesOf(c *adminrecord.Cluster, l losses) (History, error) {
 		delete(l.held, cut.Heir)
 		l.known = max(l.known, cut.Heir+1)
 	}
-	records := d.Old.Records(func(node string) bool { return d.tagOf(node) == c.Tag })
-	for _, r := range records {
-		if r.LastHeir >= l.known && (!d.hasRecord || !slices.Contains(r.HeldHeirs, r.LastHeir)) {
-			return nil, fmt.Errorf("the old anchors show that shard %d was made by accepting a loss, which neither the source nor the record has. %s", r.LastHeir, errSecondVerdicts)
-		}
-	}
 	// Only a record that was kept while the cluster ran, or its anchors if no cluster has followed it, can show that an heir was never released.
+	watched := d.served.Last != nil && (!c.BeforeRecord || c.Tag == d.served.Last.Tag)
 	isLast := slices.ContainsFunc(d.Access.Machines.Nodes, func(n *pb.NodeInfo) bool { return d.tagOf(n.Name) == c.Tag })
-	exact := d.hasRecord && (!c.BeforeRecord || c.Tag == d.Record.Serving) || d.vouched && isLast
+	exact := watched || d.vouched && isLast
+	records := d.anchoredRecords(func(node string) bool { return d.tagOf(node) == c.Tag })
+	var unsure []*pb.HistoryCut
 	for heir := range l.known {
 		released := func(r *pb.Record) bool { return r.LastHeir >= heir && !slices.Contains(r.HeldHeirs, heir) }
-		if l.held[heir] != nil && (!exact || slices.ContainsFunc(records, released)) {
+		switch {
+		case l.held[heir] == nil:
+		case slices.ContainsFunc(records, released):
 			l.release(heir)
+		case !exact:
+			unsure = append(unsure, l.held[heir])
 		}
 	}
-	return append(l.served, c.Losses...), nil
-}
-
-// follow takes one of the access log's acts.
-func (l *losses) follow(act *pb.Act) {
-	id, _ := strconv.ParseUint(act.Subject, 10, 32) // Any other subject gives 0, which is no shard with objects.
-	subject, made := uint32(id), uint32(detailOf(act, "new_shard", 0))
-	switch root := l.shards[subject]; {
-	case root == nil || made != 0 && made < l.first: // That act came before the moment.
-	case act.Kind == "split_shard":
-		l.shards[made] = root
-	case act.Kind == "accepted_loss":
-		cut := &pb.HistoryCut{Heir: made, First: root.First, Last: root.Last, Shard: uint32(detailOf(act, "log_of_shard", id)), Index: detailOf(act, "last_entry_kept", 0)}
-		if earlier := l.held[cut.Shard]; earlier != nil && cut.Index > 0 {
-			cut.Shard, cut.Index = earlier.Shard, earlier.Index
-		}
-		delete(l.held, subject) // Any release of it came before this act.
-		l.shards[made], l.held[made], l.known = root, cut, max(l.known, made+1)
-	case act.Kind == "released_shard" && l.held[subject] != nil:
-		l.release(subject)
-	}
-}
-
-// release counts an heir's cut. Release 0.4 did not say whose log a loss went on from, so its index counts for the first shard too.
-func (l *losses) release(heir uint32) {
-	cut, root := l.held[heir], l.shards[heir]
-	if l.served = append(l.served, cut); root.Id < cut.Shard && !root.Unborn {
-		l.served = append(l.served, &pb.HistoryCut{Heir: root.Id + 1, First: cut.First, Last: cut.Last, Shard: root.Id, Index: cut.Index})
-	}
-	delete(l.held, heir)
-}
-
-// detailOf returns one of an act's numbers, or a default if it lacks that.
-func detailOf(act *pb.Act, name string, otherwise uint64) uint64 {
-	for _, detail := range act.Details {
-		if number, err := strconv.ParseUint(string(detail.Data), 10, 64); detail.Name == name && err == nil {
-			return number
+	cuts := l.cuts(unsure)
+	cuts.known = append(cuts.known, c.Losses...)
+	for _, r := range records {
+		if r.LastHeir >= l.known && (!watched || !slices.Contains(r.HeldHeirs, r.LastHeir)) {
+			cuts.doubtAll(fmt.Sprintf("the old anchors show that shard %d was made by accepting a loss, which neither the source nor the record has", r.LastHeir))
+			break
 		}
 	}
-	return otherwise
-}
-
-// actsOf returns the acts that the record's access log has of one cluster.
-func (d *decision) actsOf(tag string) []*pb.Act {
-	var first []*pb.Act
-	byTag, current := map[string][]*pb.Act{}, ""
-	for _, encoded := range d.Record.Log {
-		change := new(pb.AccessChange)
-		_ = change.UnmarshalVT(encoded) // The record has verified it.
-		restored := change.Event == pb.AccessChange_RESTORE || change.Event == pb.AccessChange_UNPROVEN_RESTORE
-		if restored && len(change.Machines.GetNodes()) > 0 {
-			current = tagIn(change.Machines.Nodes[0].Name)
-			byTag[current] = nil
-		}
-		if current == "" {
-			first = append(first, change.Acts...)
-		} else {
-			byTag[current] = append(byTag[current], change.Acts...)
-		}
-	}
-	if acts, found := byTag[tag]; found || tag != d.Source.Map.RestoreTag() {
-		return acts
-	}
-	return first // The log began in the source's cluster.
+	return cuts
 }

@@ -52,6 +52,7 @@ type world struct {
 	// The evidence that these leave.
 	entries   []*pb.RecordEntry
 	accessLog [][]byte
+	recorded  int // The record has so many changes of the access log.
 	lineage   []*lineage.Cluster
 	anchors   []OldAnchor // These are of the clusters that have been replaced.
 	// The truth.
@@ -59,6 +60,10 @@ type world struct {
 	givenUp   map[int]bool
 	revoked   []string
 	openStart bool
+	// changes counts the admins' changes in the clusters that have served, each of which has left its own root key, retention and quota.
+	changes byte
+	rootKey string
+	ceiling int64
 }
 
 var testIssuer = must.Get(pki.NewIssuer(time.Now()))
@@ -68,7 +73,7 @@ var historyLength = flag.Int("events", 3, "the most events in a history that a r
 func machinesTagged(tag string) *pb.ClusterMap {
 	node, anchor := strings.TrimSuffix("node-"+tag, "-"), strings.TrimSuffix("anchor-"+tag, "-")
 	return &pb.ClusterMap{
-		Settings: &pb.Settings{RotateEveryMs: 1, ElectionTimeoutMs: 1, Replicas: 1}, Values: pb.FirstValues(),
+		Settings: &pb.Settings{RotateEveryMs: 1, ElectionTimeoutMs: 1, Replicas: 1, HistoryRetentionMs: 100}, Values: pb.FirstValues(),
 		Nodes: []*pb.NodeInfo{{Id: 1, Name: node, Address: node, Anchors: []string{anchor}}}, Anchors: []*pb.AnchorInfo{{Name: anchor, Address: anchor}},
 	}
 }
@@ -77,7 +82,7 @@ func newWorld() world {
 	m := machinesTagged("")
 	m.Shards = control.Place(m.Nodes, 1, 1)
 	m.SetRecord("record", &pb.RecordMark{Series: 1, Number: 1})
-	w := world{m: m, logs: map[uint32]shardLog{}, started: true, givenUp: map[int]bool{}, lineage: []*lineage.Cluster{{Nodes: m.Nodes, Anchors: m.Anchors}}}
+	w := world{m: m, rootKey: "key", ceiling: 1 << 45, logs: map[uint32]shardLog{}, started: true, givenUp: map[int]bool{}, lineage: []*lineage.Cluster{{Nodes: m.Nodes, Anchors: m.Anchors}}}
 	w.entries = []*pb.RecordEntry{{Origin: pb.RecordEntry_INIT}}
 	return w.serve()
 }
@@ -92,7 +97,7 @@ func (w world) then(event string, args ...any) world {
 
 // serve gives up what the shards that serve lack, has them decide, and takes a backup.
 func (w world) serve() world {
-	b := source{Backup: &pb.Backup{Map: w.m.CloneVT(), RootKey: "key"}, accessLog: w.accessLog}
+	b := source{Backup: &pb.Backup{Map: w.m.CloneVT(), RootKey: w.rootKey}, accessLog: w.accessLog}
 	for _, shard := range slices.SortedFunc(slices.Values(w.m.Shards[1:]), func(a, b *pb.ShardInfo) int { return int(a.First>>32) - int(b.First>>32) }) {
 		log := w.logs[shard.Id]
 		log.verdicts, log.last = slices.Clip(log.verdicts), log.last+1
@@ -117,12 +122,25 @@ func (w world) serve() world {
 	return w
 }
 
-// logAccess adds a change to the access log, and the record gets that.
-func (w *world) logAccess(change *pb.AccessChange) {
+// logUnrecorded adds a change to the access log alone.
+func (w *world) logUnrecorded(change *pb.AccessChange) {
 	var encoded []byte
 	encoded, w.m.Access = register.Append(w.m.Access, change)
 	w.accessLog = append(w.accessLog, encoded)
-	w.entries = append(w.entries, &pb.RecordEntry{AccessChanges: [][]byte{encoded}, Access: w.m.Access})
+}
+
+// logAccess adds a change to the access log, and the record gets all of that.
+func (w *world) logAccess(change *pb.AccessChange) {
+	w.logUnrecorded(change)
+	w.entries = append(w.entries, &pb.RecordEntry{AccessChanges: w.accessLog[w.recorded:], Access: w.m.Access})
+	w.recorded = len(w.accessLog)
+}
+
+// join changes access with no admin's command, so a later restore's log may part from a source's.
+func (w world) join() world {
+	w = w.then("join")
+	w.logUnrecorded(&pb.AccessChange{Connected: []string{fmt.Sprint("joined-", len(w.sources))}})
+	return w.serve()
 }
 
 func (w *world) act(kind string, subject any, details ...any) {
@@ -166,12 +184,19 @@ func (w world) lose(lost *pb.ShardInfo, from int, released bool) (world, bool) {
 	return w.serve(), true
 }
 
-func (w world) revoke() world {
-	w = w.then("revoke")
+// change revokes a name, makes a token that would replace another, and changes the root key, a retention and a quota.
+func (w world) change() world {
+	w = w.then("change")
+	w.changes++
+	w.rootKey, w.m.Settings.HistoryRetentionMs = fmt.Sprint("key-", w.changes), 100+int64(w.changes)
+	quotas := []*pb.Value{{Name: pb.QuotaPrefix, Data: []byte{w.changes}}}
+	w.m.Values = register.With(w.m.Values, quotas)
+	w.logAccess(&pb.AccessChange{RootKey: w.rootKey, Retentions: register.RetentionsOf(w.m), Quotas: quotas})
+	w.logAccess(&pb.AccessChange{Token: &pb.Token{Key: []byte{w.changes}, Name: "healthy", Replaces: 7}})
 	name := fmt.Sprint("name-", len(w.revoked))
 	w.revoked = append(w.revoked, name)
 	w.logAccess(&pb.AccessChange{Revocations: []*pb.AccessChange_Revocation{{Names: []string{name}, Number: 9}}})
-	return w
+	return w.serve()
 }
 
 func (w world) resume(ended bool) world {
@@ -184,27 +209,36 @@ func (w world) resume(ended bool) world {
 		return w
 	}
 	w.started, w.idle = true, true
+	w.ceiling *= 2
 	w = w.serve()
 	w.idle = false
 	return w.serve()
 }
 
 // restore makes a cluster with all the evidence. It does not start it.
-func (w world) restore(from int) world {
-	e := w.evidence(from, allEvidence)
+func (w world) restore(from int) world { return w.restoreWith(from, allEvidence) }
+
+// restoreWith begins the record anew unless the evidence has it.
+func (w world) restoreWith(from, has int) world {
+	e := w.evidence(from, has)
 	plan := must.Get(Decide(e))
-	w = w.then("restore source %d", from)
+	w = w.then("restore source %d with the evidence %04b", from, has)
 	tag := fmt.Sprint("r", len(w.lineage))
 	m := must.Get(plan.Map(machinesTagged(tag), make([][]byte, len(e.Source.Parts)), time.Time{}))
 	m.Settings.Provisional, m.Settings.FirstEpoch = false, uint32(100*len(w.lineage))
+	m.Values = register.With(m.Values, []*pb.Value{control.ReleaseValue(control.Group, &pb.Release{Epoch: m.Settings.FirstEpoch})})
 	m.SetRecord("record", &pb.RecordMark{Series: 1, Number: 1})
 	w.anchors = slices.Clone(e.Old.Anchors)
 	for i, a := range w.anchors {
 		w.anchors[i].Report = a.Report.CloneVT()
 		w.anchors[i].Report.Retirement = &pb.Retirement{Reason: retirementReason, Successors: append(slices.Clip(a.Report.Retirement.GetSuccessors()), tag)}
 	}
-	w.accessLog = plan.Access.Restore(m, "key", pki.FirstAdminName, time.Time{}, false)
+	w.accessLog = plan.Access.Restore(m, plan.Backup.RootKey, pki.FirstAdminName, time.Time{}, false)
+	w.recorded, w.rootKey = len(w.accessLog), plan.Backup.RootKey
 	entry := plan.Entry(m, "")
+	if has&hasRecord == 0 {
+		w.entries, entry.Origin = nil, pb.RecordEntry_LOSS
+	}
 	e.Record.SetLog(entry, w.accessLog)
 	w.m, w.started, w.entries, w.lineage = m, false, append(w.entries, entry), append(w.lineage, lineage.New(m))
 	w.logs = map[uint32]shardLog{}
@@ -218,6 +252,15 @@ func (w world) restore(from int) world {
 func keptOf(plan *RestorePlan, part int, log shardLog) []verdict {
 	return slices.DeleteFunc(slices.Clone(log.verdicts), func(v verdict) bool {
 		return slices.ContainsFunc(plan.Shortened, func(s Shortened) bool { return s.Part == part && !s.History.Contains(v.hash, v.hash, v.shard, v.index) })
+	})
+}
+
+// doubts reports whether a plan puts a verdict of a part in doubt.
+func doubts(plan *RestorePlan, part int, v verdict) bool {
+	return slices.ContainsFunc(plan.Doubted, func(s Shortened) bool {
+		return s.Part == part && slices.ContainsFunc(s.History, func(cut *pb.HistoryCut) bool {
+			return !History{{Heir: math.MaxUint32, First: cut.First, Last: cut.Last, Shard: cut.Shard, Index: cut.Index}}.Contains(v.hash, v.hash, v.shard, v.index)
+		})
 	})
 }
 
@@ -245,7 +288,7 @@ func (w world) next() (worlds []world) {
 			}
 		}
 	}
-	return append(worlds, w.revoke())
+	return append(worlds, w.change(), w.join())
 }
 
 // The kinds of evidence. The last two are the files that release 0.5 would have left.
@@ -262,6 +305,9 @@ func (w world) evidence(from, has int) Evidence {
 	e := Evidence{
 		Source: b.Backup, SourceLog: b.accessLog, Record: must.Get(adminrecord.Fold(nil)), Old: new(OldMachines), CA: testIssuer.CA, Issuer: testIssuer, RootKeys: []string{"key"},
 		Statements: Statements{OldClusterIsOff: true, RecordIsLost: true}, SignedByNodes: true,
+	}
+	for i := range w.changes {
+		e.RootKeys = append(e.RootKeys, fmt.Sprint("key-", i+1))
 	}
 	for _, log := range b.logs {
 		var c Census
@@ -292,7 +338,7 @@ func (w world) evidence(from, has int) Evidence {
 		e.Old.Anchors = slices.Clip(w.anchors)
 	}
 	if has&hasAnchors != 0 && w.started {
-		node := &pb.AnchorState_Node{Name: w.m.Nodes[0].Name, Record: w.m.Roster(w.m.Nodes[0].Id)}
+		node := &pb.AnchorState_Node{Name: w.m.Nodes[0].Name, Record: w.m.Roster(w.m.Nodes[0].Id).WithIDCeiling(w.ceiling)}
 		report := &pb.AnchorReport{Life: &pb.AnchorLife{State: pb.AnchorLifeState_LIFE_WARM}, Nodes: []*pb.AnchorState_Node{node}}
 		e.Old.Anchors = append(e.Old.Anchors, OldAnchor{w.m.Anchors[0], report})
 	}
@@ -310,7 +356,7 @@ func (w world) check(from, has int, seen map[string]int) string {
 	}
 	plan, err := Decide(e)
 	switch {
-	case recorded && (err != nil) != w.openStart:
+	case (err != nil) != (recorded && w.openStart):
 		return fmt.Sprintf("a start is open: %t, and it gives %v", w.openStart, err)
 	case err != nil:
 		seen["refused"]++
@@ -324,9 +370,13 @@ func (w world) check(from, has int, seen map[string]int) string {
 		kept := keptOf(plan, i, log)
 		for _, v := range log.verdicts {
 			switch keeps := slices.Contains(kept, v); {
+			case keeps && doubts(plan, i, v) && recorded:
+				return fmt.Sprintf("it doubts %+v, though the record has every cut", v)
+			case keeps && doubts(plan, i, v):
+				seen["doubted"]++
 			case keeps && w.givenUp[v.id] && knowsCuts:
 				return fmt.Sprintf("it brings back %+v", v)
-			case !keeps && !w.givenUp[v.id] && recorded:
+			case !keeps && !w.givenUp[v.id] && (recorded || has&hasOldLineage == 0): // That file can't show that a restore never started.
 				return fmt.Sprintf("it drops %+v, which was never given up", v)
 			case !keeps:
 				seen["left out"]++
@@ -338,14 +388,96 @@ func (w world) check(from, has int, seen map[string]int) string {
 			return "it undoes the revocation of " + name
 		}
 	}
+	if recorded {
+		if wrong := w.checkSettings(plan); wrong != "" {
+			return wrong
+		}
+	}
 	seen["planned"]++
 	return ""
 }
 
+// checkSettings says what a plan that has the record has undone of the admins' last change.
+func (w world) checkSettings(plan *RestorePlan) string {
+	m := plan.Backup.Map
+	switch {
+	case w.changes == 0:
+	case plan.Backup.RootKey != fmt.Sprint("key-", w.changes):
+		return "it goes back to the root key " + plan.Backup.RootKey
+	case m.Settings.HistoryRetentionMs != 100+int64(w.changes):
+		return fmt.Sprint("it goes back to the retention ", m.Settings.HistoryRetentionMs)
+	case !slices.Equal(m.Value(pb.QuotaPrefix), []byte{w.changes}):
+		return fmt.Sprint("it goes back to the quota ", m.Value(pb.QuotaPrefix))
+	}
+	return ""
+}
+
+// choicesOf describes all that a plan for a source has chosen.
+func (w world) choicesOf(plan *RestorePlan, from int) string {
+	text := fmt.Sprintf("the root key %s, %d objections, the replaced name's revocation %d, and the verdicts", plan.Backup.RootKey, len(plan.Objections), plan.Access.Table.Lookup("healthy").Revoked)
+	for i, log := range w.sources[from].logs {
+		text += fmt.Sprint(slices.DeleteFunc(keptOf(plan, i, log), func(v verdict) bool { return doubts(plan, i, v) }))
+	}
+	return text
+}
+
+func trustsClocks(plan *RestorePlan) bool {
+	return slices.ContainsFunc(plan.Unknown, func(text string) bool { return strings.Contains(text, FloorByClocks) })
+}
+
+// checkAgain says how a plan is the worse for a restore that never started, after which the old anchors have been stopped.
+func (w world) checkAgain(first, second, has int) string {
+	direct, attempted := must.Get(Decide(w.evidence(second, has))), w.restoreWith(first, has)
+	again := must.Get(Decide(attempted.evidence(second, hasRecord)))
+	// Without the record, the first source may know what the second lacks. And only the nodes that it names can have been vouched for.
+	informs := has&hasRecord == 0 && first > second || len(w.sources[first].accessLog) > len(w.sources[second].accessLog)
+	sameNodes := has&hasRecord != 0 && !trustsClocks(must.Get(Decide(w.evidence(first, has))))
+	switch want, got := w.choicesOf(direct, second), w.choicesOf(again, second); {
+	case got != want && (has&hasRecord != 0 || !informs && len(w.lineage) == 1):
+		return fmt.Sprintf("it takes %s, in place of %s", got, want)
+	case again.Backup.Map.IDCeiling() < direct.Backup.Map.IDCeiling():
+		return "its floor is lower"
+	case !trustsClocks(again) && again.Backup.Map.IDCeiling() < w.ceiling:
+		return "it trusts the clocks, and does not say so"
+	case again.Access.Proven && !direct.Access.Proven && (!informs || has&hasRecord == 0):
+		return "it takes its access for proven"
+	case direct.Access.Proven && !again.Access.Proven && sameNodes:
+		return "it has lost the proof of its access"
+	}
+	return ""
+}
+
+// visit calls a function for every world that so many events can make.
+func (w world) visit(events int, do func(world)) {
+	do(w)
+	if events > 0 {
+		for _, next := range w.next() {
+			next.visit(events-1, do)
+		}
+	}
+}
+
+func TestARestoreThatNeverStartedWeakensNoLaterPlan(t *testing.T) {
+	t.Parallel()
+	newWorld().visit(*historyLength-1, func(w world) {
+		for first := range w.sources {
+			for second := range w.sources {
+				for _, has := range []int{allEvidence, hasRecord, hasAnchors} {
+					if !w.started || w.openStart {
+						return
+					} else if wrong := w.checkAgain(first, second, has); wrong != "" {
+						t.Fatalf("after %sand a restore of source %d with the evidence %04b, one of source %d is wrong: %s", w.story, first, has, second, wrong)
+					}
+				}
+			}
+		}
+	})
+}
+
 func TestARestoreRefusesOrRevivesNothingAfterEveryShortHistory(t *testing.T) {
+	t.Parallel()
 	seen := map[string]int{}
-	var visit func(w world, events int)
-	visit = func(w world, events int) {
+	newWorld().visit(*historyLength, func(w world) {
 		seen["histories"]++
 		for from := range w.sources {
 			for has := range hasOldLineage << 1 {
@@ -354,23 +486,17 @@ func TestARestoreRefusesOrRevivesNothingAfterEveryShortHistory(t *testing.T) {
 				}
 			}
 		}
-		if events > 0 {
-			for _, next := range w.next() {
-				visit(next, events-1)
-			}
-		}
-	}
-	visit(newWorld(), *historyLength)
+	})
 	t.Log(seen)
-	must.Equal(t, min(seen["refused"], seen["left out"], seen["planned"]) > 0, true)
+	must.Equal(t, min(seen["refused"], seen["left out"], seen["doubted"], seen["planned"]) > 0, true)
 }
 
 func TestTheFloorOfARestorePassesEveryIDThatIsKnownToHaveBeenDecided(t *testing.T) {
-	const ahead = int64(1) << 45
+	const ahead = int64(1) << 46
 	floor := func(e Evidence) (floor int64, doubted bool) {
 		plan := must.Get(Decide(e))
 		_, floor = control.LatestLoss(must.Get(plan.Map(machinesTagged("new"), [][]byte{nil}, time.Time{})))
-		return floor, slices.ContainsFunc(plan.Unknown, func(text string) bool { return strings.Contains(text, FloorByClocks) })
+		return floor, trustsClocks(plan)
 	}
 	w := newWorld()
 	e := w.evidence(0, allEvidence)
@@ -398,17 +524,36 @@ func TestARestoreGoesOnUnderTheLastRootKeyOrRefuses(t *testing.T) {
 	must.Equal(t, choose("asked", "key", "later"), "key 1")
 }
 
+func TestARestoreAsksForTheRootKeyIfTwoLogsThatHavePartedEachNameOne(t *testing.T) {
+	w := newWorld().then("")
+	w.logUnrecorded(&pb.AccessChange{RootKey: "unrecorded"})
+	w.rootKey = "unrecorded"
+	e := w.serve().restore(0).resume(true).evidence(1, allEvidence)
+	e.RootKeys = []string{"key", "unrecorded"}
+	must.Equal(t, strings.Contains(fmt.Sprint(must.Get(Decide(e)).Objections), "either may be the later one"), true)
+}
+
 // Release 0.4 did not record what a restore kept.
-func TestOnlyARehearsalGoesOnPastARestoreWithoutCuts(t *testing.T) {
+func TestARestoreWithoutCutsPutsAllOfAnEarlierSourceInDoubt(t *testing.T) {
+	w := newWorld().restore(0).resume(true)
+	w.entries[1].Recovery.Restore.Cuts = nil
 	for _, rehearsal := range []bool{false, true} {
-		m := &pb.ClusterMap{Settings: new(pb.Settings), Shards: []*pb.ShardInfo{{}}}
-		d := &decision{
-			Evidence:    Evidence{Source: &pb.Backup{Map: m}, Record: new(adminrecord.State), Old: new(OldMachines), Statements: Statements{Rehearsal: rehearsal}},
-			RestorePlan: &RestorePlan{Access: &Access{Machines: m}},
-			clusters:    []*adminrecord.Cluster{{Tag: "", MayHaveServed: true}, {Tag: "later", MayHaveServed: true}},
-		}
-		err := d.followHistory()
-		must.Equal(t, strings.Contains(fmt.Sprint(err), "restore it with --rehearsal"), !rehearsal)
-		must.Equal(t, strings.Contains(fmt.Sprint(d.Unknown), "a real restore refuses"), rehearsal)
+		e := w.evidence(0, allEvidence)
+		e.Rehearsal = rehearsal
+		plan := must.Get(Decide(e))
+		must.Equal(t, [2]bool{doubts(plan, 0, w.decided[0]), len(plan.Shortened) == 0}, [2]bool{!rehearsal, true})
+		must.Equal(t, strings.Contains(fmt.Sprint(plan.Unknown), "no record says how much it kept"), true)
 	}
+}
+
+func TestAMapHasTheCutOfEveryLossThatTheRecordGets(t *testing.T) {
+	t.Parallel()
+	newWorld().visit(*historyLength, func(w world) {
+		clusters := must.Get(w.evidence(0, hasRecord).Record.Clusters())
+		recorded := slices.Clone(adminrecord.FindCluster(clusters, w.m.RestoreTag()).Losses)
+		slices.Reverse(recorded)
+		if inMap := w.m.AcceptedLosses(); !slices.EqualFunc(inMap, recorded, (*pb.HistoryCut).EqualVT) {
+			t.Fatalf("after %sthe map has %v, and the record %v", w.story, inMap, recorded)
+		}
+	})
 }

@@ -82,7 +82,7 @@ func (x *extraction) run(ctx context.Context, roots seal.RootKeys) (Extracted, e
 		return Extracted{}, err
 	}
 	if x.version == 0 && doubts.Cover(x.object, &o) {
-		return Extracted{}, fmt.Errorf("%w: a salvage could not read the head of %q, which may have had a version after %d. Name a --version, or try an earlier backup",
+		return Extracted{}, fmt.Errorf("%w: a salvage or a restore can't vouch for the head of %q, so version %d may not be its last. Name a --version, or try an earlier backup",
 			ErrNotInBackup, x.object, o.Head.Version)
 	}
 	return x.open(s, l, o.Head.Version)

@@ -37,16 +37,6 @@ func (h History) cutBefore(first, last uint64, shard uint32, index uint64) (earl
 	return earliest
 }
 
-// cutAt returns the cut by which a shard of a map was made. A shard that was never released has decided nothing,
-// so a loss that goes on from its log keeps only what that shard had kept.
-func cutAt(m *pb.ClusterMap, heir *pb.ShardInfo) *pb.HistoryCut {
-	loss := heir.Loss
-	for loss.Earlier != nil && loss.Index > 0 && control.ReleaseOf(m, loss.Shard) == nil {
-		loss = loss.Earlier
-	}
-	return &pb.HistoryCut{Heir: heir.Id, First: heir.First, Last: heir.AsMade().Last, Shard: loss.Shard, Index: loss.Index}
-}
-
 // makerOf returns the shard whose entry a part has at an index. A log begins with those of the shards that it has replaced.
 func makerOf(part *pb.Part, index uint64) uint32 {
 	shard := part.LogOf().Id
@@ -77,28 +67,9 @@ func recordReplaced(loss *pb.Loss, lost *pb.ShardInfo) {
 	}
 }
 
-// everyShard returns the map's shards and those that its losses describe, newest first, each with the range that it was made with.
-func everyShard(m *pb.ClusterMap) (shards []*pb.ShardInfo) {
-	var add func(id uint32, first, last uint64, loss *pb.Loss)
-	add = func(id uint32, first, last uint64, loss *pb.Loss) {
-		shards = append(shards, &pb.ShardInfo{Id: id, First: first, Last: last, Loss: loss})
-		if loss != nil {
-			add(loss.Shard, loss.First, loss.Last, loss.Earlier)
-		}
-		if lost := loss.GetReplaced(); lost != nil {
-			add(loss.Lost, lost.First, lost.Last, lost.Loss)
-		}
-	}
-	for _, s := range m.Shards[1:] {
-		add(s.Id, s.First, s.AsMade().Last, s.Loss)
-	}
-	slices.SortStableFunc(shards, func(a, b *pb.ShardInfo) int { return cmp.Compare(b.Id, a.Id) })
-	return slices.CompactFunc(shards, func(a, b *pb.ShardInfo) bool { return a.Id == b.Id })
-}
-
 // ownersOf returns a shard, and each earlier one that has had its range, newest first.
 func ownersOf(m *pb.ClusterMap, shard *pb.ShardInfo) []*pb.ShardInfo {
-	return slices.DeleteFunc(everyShard(m), func(s *pb.ShardInfo) bool { return s.Id > shard.Id || s.First > shard.First || s.Last < shard.Last })
+	return slices.DeleteFunc(m.EveryShard(), func(s *pb.ShardInfo) bool { return s.Id > shard.Id || s.First > shard.First || s.Last < shard.Last })
 }
 
 // releasedHeirs returns the shards in one's past that a loss has made. One whose epoch has never served has told no client anything.
@@ -111,9 +82,9 @@ func releasedHeirs(m *pb.ClusterMap, shard *pb.ShardInfo) []*pb.ShardInfo {
 // Release 0.4 and earlier ones dropped losses from the map. Each has left its release, and the loss that dropped it went on from
 // an ancestor's log, which it cut no later. That cut stands in for it, unless a later loss has gone on from the very log that is judged.
 func historyIn(m *pb.ClusterMap, shard *pb.ShardInfo, from uint32) (h History) {
-	released, all := releasedHeirs(m, shard), everyShard(m)
+	released, all := releasedHeirs(m, shard), m.EveryShard()
 	for _, heir := range released {
-		h = append(h, cutAt(m, heir))
+		h = append(h, m.CutAt(heir))
 	}
 	for _, s := range all {
 		if s.Loss == nil || s.First > shard.First || s.Loss.Last < shard.Last {

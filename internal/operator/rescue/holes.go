@@ -129,12 +129,18 @@ func bridge(dir backup.Place, name string, part *pb.Part, progress func()) (*pb.
 
 // endLog has a part end with some of its entries.
 func endLog(part *pb.Part, kept []*pb.Transfer_Entry) {
-	log := part.Log
-	last := log.StoreIndex + uint64(len(kept))
-	part.Inferred, part.Halted = part.Inferred-min(part.Inferred, log.LastIndex-last), false
-	if log.Commit, log.LastIndex, log.LastTerm = last, last, log.StoreTerm; len(kept) > 0 {
-		log.LastTerm = kept[len(kept)-1].Term
+	last := store.Point{Index: part.Log.StoreIndex + uint64(len(kept)), Term: part.Log.StoreTerm}
+	if len(kept) > 0 {
+		last.Term = kept[len(kept)-1].Term
 	}
+	part.Halted = false
+	endLogAt(part, last)
+}
+
+func endLogAt(part *pb.Part, last store.Point) {
+	log := part.Log
+	part.Inferred -= min(part.Inferred, log.LastIndex-last.Index)
+	log.Commit, log.LastIndex, log.LastTerm = last.Index, last.Index, last.Term
 }
 
 // fillHoles gives a part that has been copied to a directory what another backup's part has of its holes. That may be of an earlier shard of a map,
@@ -230,9 +236,24 @@ func rewrite(dir backup.Place, name string, part *pb.Part, edit func(*pb.Transfe
 	}
 	defer r.Close()
 	header.Log, header.Holes, header.Inferred, header.Halted = part.Log.CloneVT(), part.Holes, part.Inferred, part.Halted
-	var rest *pb.Transfer
 	missing := false
-	saved, err := backup.SavePart(dir, name, header, func(frame *pb.Transfer) error {
+	saved, err := backup.SavePart(dir, name, header, editing(r, func(frame *pb.Transfer) error {
+		err := edit(frame)
+		missing = missing || store.HasMissing(frame.Rows)
+		return err
+	}))
+	if err != nil {
+		return nil, err
+	}
+	part = part.CloneVT()
+	part.Sha256, part.Bytes, part.HasMissing = saved.Sha256, saved.Bytes, missing
+	return part, nil
+}
+
+// editing returns a function that reads a part's next frame, edited. It splits one that has grown too large.
+func editing(r *backup.Reader, edit func(*pb.Transfer) error) func(*pb.Transfer) error {
+	var rest *pb.Transfer
+	return func(frame *pb.Transfer) error {
 		if rest == nil {
 			rest = new(pb.Transfer)
 			if err := r.Read(rest); err != nil {
@@ -241,17 +262,12 @@ func rewrite(dir backup.Place, name string, part *pb.Part, edit func(*pb.Transfe
 			if err := edit(rest); err != nil {
 				return err
 			}
-			missing = missing || store.HasMissing(rest.Rows)
 		}
-		if frame.Rows, rest.Rows = fillFrame(rest.Rows); len(rest.Rows) == 0 {
-			frame.Entries, frame.Progress, frame.End, rest = rest.Entries, rest.Progress, rest.End, nil
+		frame.Rows, rest.Rows = fillFrame(rest.Rows)
+		if len(rest.Rows) == 0 {
+			frame.Entries, frame.Progress, frame.End = rest.Entries, rest.Progress, rest.End
+			rest = nil
 		}
 		return nil
-	})
-	if err != nil {
-		return nil, err
 	}
-	part = part.CloneVT()
-	part.Sha256, part.Bytes, part.HasMissing = saved.Sha256, saved.Bytes, missing
-	return part, nil
 }

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -224,4 +225,27 @@ func TestNoInterleavingOfAdminsLetsTwoClustersServeOrUndoesAChange(t *testing.T)
 	}
 	t.Logf("%d states, and %d records", len(seen), len(x.stores))
 	must.Equal(t, restoredTwice, true)
+}
+
+// Each of two admins reads a place whose record is lost, claims it, and starts its cluster. Their sources may name different series.
+func TestOfTwoRestoresThatEachFindTheRecordLostOneServes(t *testing.T) {
+	admin := must.Get(testIssuer.Issue(pki.Identity{Role: pki.Admin, Name: pki.FirstAdminName}, time.Now()))
+	for _, series := range [][2]uint32{{1, 1}, {1, 3}, {3, 1}} {
+		x := &interleaver{t: t, admin: admin}
+		store := memstore.New()
+		var records [2]*adminrecord.Record
+		for i := range records {
+			records[i] = x.open(store)
+			records[i].Require(&pb.RecordMark{Series: series[i], Number: 5})
+			_, err := records[i].Read(t.Context())
+			must.Equal(t, errors.Is(err, adminrecord.ErrAbsent), true)
+		}
+		claim := func(i int) error {
+			_, err := records[i].Begin(t.Context(), pb.RecordEntry_LOSS, &pb.RecordEntry{Serving: &clusterTags[1+i], Recovery: &pb.Recovery{Restore: new(pb.Recovery_Restore)}})
+			return err
+		}
+		must.Do(claim(0))
+		must.Equal(t, errors.Is(claim(1), adminrecord.ErrChanged), true)
+		must.Equal(t, must.Get(x.open(store).Read(t.Context())).Serving, clusterTags[1])
+	}
 }

@@ -28,7 +28,7 @@ import (
 
 // Accept carries a plan out, and returns the new shard once that serves.
 func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
-	if err := a.record(ctx, nil); err != nil {
+	if err := a.record(ctx, new(pb.RecordEntry)); err != nil { // This shows that the record can be written.
 		return nil, fmt.Errorf("a loss must be recorded before its new shard serves: %w", err)
 	}
 	p, err := a.begin(ctx, p)
@@ -144,7 +144,7 @@ func (a *Admin) upload(ctx context.Context, node *pb.NodeInfo, shard uint32, pla
 		return err
 	}
 	size, begun := 0, false
-	err = plan.source.frames(ctx, plan.Part, func(header *pb.Part, frame *pb.Transfer) error {
+	err = plan.seedEdit().frames(ctx, plan.source, func(header *pb.Part, frame *pb.Transfer) error {
 		if !begun {
 			begun = true
 			p.Send(header)
@@ -264,8 +264,8 @@ func (a *Admin) reportUnvouched(names []string) {
 
 // LossEntry is what the admins' record must have before a map's new shard is released.
 func LossEntry(m *pb.ClusterMap, heir *pb.ShardInfo, floorMillis int64) *pb.RecordEntry {
-	loss := &pb.Recovery{Loss: cutAt(m, heir), FloorMs: floorMillis}
-	for _, s := range everyShard(m) {
+	loss := &pb.Recovery{Loss: m.CutAt(heir), FloorMs: floorMillis}
+	for _, s := range m.EveryShard() {
 		if s.Loss != nil && m.Shard(s.Id) == nil && control.ReleaseOf(m, s.Id) == nil {
 			loss.NeverServed = append(loss.NeverServed, s.Id)
 		}

@@ -20,8 +20,11 @@ type Plan struct {
 	Parent   uint32 // It was split from this shard, whose log has gone on with other entries. It is 0 if there is none.
 	Replicas []Replica
 	Backup   *pb.Backup
-	Part     *pb.Part // The new epoch starts from this part.
-	Census   Census
+	// Stored is the backup's part, and Part is as much of it as is proven. The new epoch starts from that.
+	Stored, Part *pb.Part
+	Census       Census
+	// Unsigned says why nothing shows that the source is genuine, or is empty. The caller sets it, and the token then confirms it.
+	Unsigned string
 	// SparedChild is being split from it too, but the source has its log. Its split is ended, and its own loss is left to be accepted next.
 	SparedChild uint32
 	// Promised is the last entry that any replica is known to have acknowledged.
@@ -90,12 +93,11 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if p.Part == earlier.Part {
-		p.Census = earlier.Census
-	} else if censuses, err := p.source.Verify(ctx, Pass{Runtime: a.Runtime, Parts: []*pb.Part{p.Part}, Progress: a.Progress}); err != nil {
+	p.Stored = p.Part
+	if p.Stored == earlier.Stored {
+		p.Part, p.Census = earlier.Part, earlier.Census
+	} else if err := a.verifyPart(ctx, p); err != nil {
 		return p, err
-	} else {
-		p.Census = censuses[0]
 	}
 	if !p.Census.holds(p.Part, target) {
 		return nil, p.source.errUncovered(ctx, target)
@@ -123,6 +125,27 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	p.change, err = replacement(v, lost, p, v.halted(lost))
 	return p, err
 }
+
+// verifyPart gives a plan the census of its stored part, and the part and the digest of its seed.
+func (a *Admin) verifyPart(ctx context.Context, p *Plan) error {
+	censuses, err := p.source.Verify(ctx, Pass{Runtime: a.Runtime, Parts: []*pb.Part{p.Stored}, Progress: a.Progress})
+	if err != nil {
+		return err
+	}
+	p.Census = censuses[0]
+	if !p.seedEdit().Needed() {
+		return nil
+	}
+	seed := seedReader{next: func(*pb.Part, *pb.Transfer) error {
+		a.Progress("leaving out the unproven entries")
+		return nil
+	}}
+	err = p.seedEdit().frames(ctx, p.source, seed.visit)
+	p.Part, p.Census.Seed = p.Census.Proven(p.Stored), seed.sum
+	return err
+}
+
+func (p *Plan) seedEdit() SeedEdit { return SeedEdit{Part: p.Stored, Census: &p.Census} }
 
 // checkSource fails unless the shard that has replaced the plan's starts from the plan's source.
 func (p *Plan) checkSource(v view, next *pb.ShardInfo) error {

@@ -47,8 +47,8 @@ type Access struct {
 func AccessLogOf(from Source, b *pb.Backup) ([][]byte, error) { return from.access(b) }
 
 // MergeAccess takes a backup's own log, and gives its map the later quotas and retentions. Copied is the record's log,
-// and unlogged has its other entries. A retention never gets shorter, since the restore may be meant to bring back what that has dropped.
-func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table) (*Access, error) {
+// and unlogged and found have its other entries. A retention never gets shorter, since the restore may be meant to bring back what that has dropped.
+func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table, found ...[]byte) (*Access, error) {
 	head := b.Map.Access
 	a := &Access{Changes: own, Machines: register.MachinesOf(b.Map), Latest: head.GetNumber()}
 	common := shared(own, copied)
@@ -68,6 +68,8 @@ func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table) (
 		}
 		a.State, a.hashes, a.complete = state, append(a.hashes, state.ShortHash()), a.complete || bytes.Equal(state.Hash, head.GetHash())
 	}
+	parted := copied[min(common, len(copied)):] // These are of another cluster with the same past, which has served later.
+	quotas := takePartedSettings(b.Map, parted, &retentions)
 	s := b.Map.Settings
 	s.ContentsRetentionMs = pb.LongerRetention(s.ContentsRetentionMs, retentions.ContentsMs)
 	s.HistoryRetentionMs = pb.LongerRetention(s.HistoryRetentionMs, retentions.HistoryMs)
@@ -77,7 +79,8 @@ func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table) (
 	if len(a.Changes) == 0 && b.Map.LevelInUse() < pb.Level2 {
 		a.others, table, outside = register.Upgrade(b.Map, ""), outside, register.NewTable()
 	}
-	for _, encoded := range copied[min(common, len(copied)):] { // These are of another cluster with the same past.
+	a.others = append(a.others, quotas...)
+	for _, encoded := range slices.Concat(parted, found) {
 		if change := new(pb.AccessChange); change.UnmarshalVT(encoded) == nil {
 			outside.Apply(change)
 		}
@@ -89,11 +92,14 @@ func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table) (
 		table.Apply(change)
 		a.others = append(a.others, change)
 	}
-	for _, labels := range register.LostLabels(copied[min(common, len(copied)):], own[common:]) {
+	for _, labels := range register.LostLabels(parted, own[common:]) {
 		a.others = append(a.others, &pb.AccessChange{Labels: labels})
 	}
-	if ended := table.EndedIn(outside); ended.SizeVT() > 0 {
-		a.others = append(a.others, ended)
+	for _, other := range []*register.Table{outside, unlogged} {
+		if ended := table.EndedIn(other); ended.SizeVT() > 0 {
+			table.Apply(ended)
+			a.others = append(a.others, ended)
+		}
 	}
 	for range table.Revocations("", "") {
 		a.Revoked++
@@ -107,6 +113,31 @@ func (a *Access) takeSettings(m *pb.ClusterMap, change *pb.AccessChange, retenti
 	if change.Number == 1 && change.Event == pb.AccessChange_UPGRADE { // All the quotas of that moment follow.
 		m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return strings.HasPrefix(v.Name, pb.QuotaPrefix) })
 	}
+	if change.Machines != nil {
+		a.Machines = change.Machines
+	}
+	applySettings(m, change, retentions)
+}
+
+// takePartedSettings applies the changes of a log that has parted from the backup's.
+// It returns changes that repeat their quotas, so that a later restore finds those in the new cluster's log.
+func takePartedSettings(m *pb.ClusterMap, parted [][]byte, retentions **pb.AccessChange_Retentions) (quotas []*pb.AccessChange) {
+	for _, encoded := range parted {
+		change := new(pb.AccessChange)
+		_ = change.UnmarshalVT(encoded) // The record has verified it.
+		if change.Machines != nil {     // That a node was still a member in that log undoes nothing that this one knows of its folder.
+			change.Machines.Nodes = slices.DeleteFunc(change.Machines.Nodes, func(n *pb.NodeInfo) bool { return n.Folder == nil })
+		}
+		applySettings(m, change, retentions)
+		if len(change.Quotas) > 0 {
+			quotas = append(quotas, &pb.AccessChange{Quotas: change.Quotas})
+		}
+	}
+	return quotas
+}
+
+// applySettings takes a change's quotas, retentions and folders.
+func applySettings(m *pb.ClusterMap, change *pb.AccessChange, retentions **pb.AccessChange_Retentions) {
 	if len(change.Quotas) > 0 {
 		m.Values = slices.DeleteFunc(register.With(m.Values, change.Quotas), func(v *pb.Value) bool { return len(v.Data) == 0 })
 	}
@@ -114,7 +145,6 @@ func (a *Access) takeSettings(m *pb.ClusterMap, change *pb.AccessChange, retenti
 		*retentions = change.Retentions
 	}
 	if change.Machines != nil {
-		a.Machines = change.Machines
 		takeFolders(m, change.Machines)
 	}
 }
@@ -139,9 +169,14 @@ type Anchored struct {
 	Vouched bool
 }
 
+// vouchedBy reports whether the anchors of every node that the log names vouch for it.
+func (a *Access) vouchedBy(anchored map[string]Anchored) bool {
+	return !slices.ContainsFunc(a.Machines.Nodes, func(n *pb.NodeInfo) bool { return !anchored[n.Name].Vouched })
+}
+
 // Prove weighs what the old anchors hold, by the names of their nodes.
 func (a *Access) Prove(anchored map[string]Anchored) {
-	a.Proven = a.complete && !slices.ContainsFunc(a.Machines.Nodes, func(n *pb.NodeInfo) bool { return !anchored[n.Name].Vouched })
+	a.Proven = a.complete && a.vouchedBy(anchored)
 	for _, node := range a.Machines.Nodes {
 		for _, r := range anchored[node.Name].Records {
 			number := r.GetAccessNumber()

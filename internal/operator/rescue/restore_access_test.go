@@ -86,13 +86,14 @@ func TestAnUnconfirmedClusterIsRestoredUnconfirmed(t *testing.T) {
 	must.Equal(t, access.NeedsConfirmation() && m.Access.Unconfirmed, true)
 }
 
-func TestARestoreTakesTheRevocationsOfEveryLogAndTheSettingsOfItsOwn(t *testing.T) {
+func TestARestoreTakesTheRevocationsAndTheSettingsOfEveryLog(t *testing.T) {
 	root := history{}.revokes("one")
 	backedUp := root.then(&pb.AccessChange{RootKey: "before the backup"})
 	settings := &pb.AccessChange{Quotas: []*pb.Value{{Name: pb.QuotaPrefix, Data: []byte{1}}}, Retentions: &pb.AccessChange_Retentions{HistoryMs: 90}, RootKey: "later"}
-	for copied, own := range map[*history]bool{new(backedUp.then(settings).revokes("two")): true, new(root.then(settings).revokes("two")): false} {
-		access, m := backedUp.gather(t, 2, *copied)
-		must.Equal(t, [2]bool{m.Settings.HistoryRetentionMs == 90, m.Value(pb.QuotaPrefix) != nil}, [2]bool{own, own})
+	settings.Machines = &pb.ClusterMap{FormerNodes: []*pb.NodeInfo{{Name: "disowned", Folder: new(pb.RemovedFolder)}}}
+	for _, copied := range []history{backedUp.then(settings).revokes("two"), root.then(settings).revokes("two")} {
+		access, m := backedUp.gather(t, 2, copied)
+		must.Equal(t, [3]bool{m.Settings.HistoryRetentionMs == 90, m.Value(pb.QuotaPrefix) != nil, len(m.FormerNodes) == 1}, [3]bool{true, true, true})
 		table, state := register.NewTable(), (*pb.AccessState)(nil)
 		for _, encoded := range access.Restore(m, "", "admin", time.Unix(1, 0), false) {
 			change, next, err := register.Follow(state, encoded)

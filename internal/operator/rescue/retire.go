@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -191,36 +192,37 @@ func (a OldAnchor) KnowsOtherSets(maps []*pb.ClusterMap) bool {
 	})
 }
 
-// Records returns those that the anchors hold of the nodes with some names.
-func (o *OldMachines) Records(wanted func(node string) bool) (records []*pb.Record) {
+// testimony returns what the anchors hold for each node, with what they have shown an earlier restore. For the nodes of a map,
+// a warm majority vouches, unless another cluster may have served since.
+func (o *OldMachines) testimony(m *pb.ClusterMap, succeeded func(*pb.Retirement) bool, earlier []*pb.Recovery_Testimony) []*pb.Recovery_Testimony {
+	byNode := map[string]*pb.Recovery_Testimony{}
+	for _, t := range earlier {
+		byNode[t.Node] = t.CloneVT()
+	}
+	of := func(node string) *pb.Recovery_Testimony {
+		byNode[node] = cmp.Or(byNode[node], &pb.Recovery_Testimony{Node: node})
+		return byNode[node]
+	}
 	for _, a := range o.Anchors {
-		for _, node := range a.Report.GetNodes() {
-			if node.Record != nil && wanted(node.Name) {
-				records = append(records, node.Record)
+		for _, held := range a.Report.GetNodes() {
+			if held.Record == nil {
+				continue
+			}
+			if t, record := of(held.Name), held.Record.With(nil, nil); !slices.ContainsFunc(t.Records, record.EqualVT) {
+				t.Records = append(t.Records, record)
 			}
 		}
 	}
-	return records
-}
-
-// anchored returns what the anchors hold for each of a map's nodes. A warm majority vouches, unless another cluster may have served since.
-func (o *OldMachines) anchored(m *pb.ClusterMap, succeeded func(*pb.Retirement) bool) map[string]Anchored {
-	all := map[string]Anchored{}
 	for _, node := range m.GetNodes() {
-		var records []*pb.Record
-		warm, reports := 0, o.reportsOf(node.Anchors)
-		for _, name := range node.Anchors {
-			report := reports[name]
+		warm := 0
+		for _, report := range o.reportsOf(node.Anchors) {
 			if isWarm(report) && !succeeded(report.Retirement) {
 				warm++
 			}
-			for _, held := range report.GetNodes() {
-				if held.Name == node.Name && held.Record != nil {
-					records = append(records, held.Record)
-				}
-			}
 		}
-		all[node.Name] = Anchored{Records: records, Vouched: warm > len(node.Anchors)/2}
+		if warm > len(node.Anchors)/2 {
+			of(node.Name).Vouched = true
+		}
 	}
-	return all
+	return slices.SortedFunc(maps.Values(byNode), func(a, b *pb.Recovery_Testimony) int { return cmp.Compare(a.Node, b.Node) })
 }

@@ -31,7 +31,7 @@ func (p Pass) WriteSeeds(ctx context.Context, from Source, to host.Dir) (_ []Cen
 // It takes a census for each of the pass's parts, and gives it the digest of its new seed.
 func (p Pass) ThinSeeds(ctx context.Context, seeds backup.Place, censuses []*Census) error {
 	return p.run(ctx, seeds, "leaving out the contents that were dropped", 1, func(seeds backup.Place, i int) (err error) {
-		censuses[i].Seed, err = rewriteSeed(seeds, backup.PartName(p.Parts[i].Shard.Id), func(frame *pb.Transfer) error {
+		censuses[i].Seed, err = rewriteSeed(seeds, backup.PartName(p.Parts[i].Shard.Id), (*pb.Part).CloneVT, func(frame *pb.Transfer) error {
 			frame.Rows = censuses[i].thinner.Apply(frame.Rows)
 			return nil
 		})
@@ -39,19 +39,17 @@ func (p Pass) ThinSeeds(ctx context.Context, seeds backup.Place, censuses []*Cen
 	})
 }
 
-// rewriteSeed replaces a seed with one whose frames have passed through a function, and returns its digest.
-func rewriteSeed(seeds backup.Place, name string, edit func(*pb.Transfer) error) (digest []byte, _ error) {
+// rewriteSeed replaces a seed with one whose header and frames have passed through two functions, and returns its digest.
+func rewriteSeed(seeds backup.Place, name string, editHeader func(*pb.Part) *pb.Part, edit func(*pb.Transfer) error) (digest []byte, _ error) {
 	r, header, err := backup.OpenPart(seeds, name)
 	if err != nil {
 		return nil, err
 	}
 	defer r.Close()
-	sum := backup.NewSeedDigest(header)
+	header = editHeader(header)
+	sum, read := backup.NewSeedDigest(header), editing(r, edit)
 	_, err = backup.SavePart(seeds, name, header, func(frame *pb.Transfer) error {
-		if err := r.Read(frame); err != nil {
-			return err
-		}
-		if err := edit(frame); err != nil {
+		if err := read(frame); err != nil {
 			return err
 		}
 		sum.Add(frame)

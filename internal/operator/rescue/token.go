@@ -13,6 +13,7 @@ import (
 // Token names the plan. An admin repeats it to confirm what was shown.
 func (p *Plan) Token() string {
 	shown := fmt.Appendf(nil, "%d %d %t %d %q", p.Child, p.SparedChild, p.Unborn, p.Part.Reached, p.Part.Unread)
+	shown = append(shown, p.Unsigned...)
 	if p.refusing { // Its log goes on growing, but decides nothing. A disk that returns can only have what the source found damaged.
 		damaged := p.Part.NeedsNewEpoch() || p.Census.Lost > 0
 		for _, r := range p.Replicas {

@@ -58,12 +58,17 @@ type Census struct {
 	loggedSplits map[uint32]uint64
 	endedSplits  []uint32
 	endedAt      map[uint32]uint64 // This is the first of those entries that ends each child's split.
-	// lastOfObject is the last of those entries that has a request about an object, and so may decide an ID.
+	// lastOfObject is the last of those entries, before any of Unproven, that has a request about an object, and so may decide an ID.
 	lastOfObject uint64
 	// expected has what each logged commit expects, until they have been counted.
 	expected []objectVersion
 	// unprovenFrom is the first entry that may never have committed, or 0.
 	unprovenFrom uint64
+	// provenUpTo is the last of the log's entries before the first of Unproven, if there is one. UnprovenHeads are the objects that those commit to.
+	provenUpTo    store.Point
+	unprovenHeads []string
+	// firstTerm is that of entry 1, if the log has it.
+	firstTerm uint64
 	// thinner knows which of an archive's contents the cluster had dropped. It may be nil.
 	thinner *store.Thinner
 	// reportedRootKeys stand in for the keyrings of a part that a node has fetched.
@@ -93,6 +98,7 @@ type objectVersion struct {
 
 func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 	requests, err := replica.RequestsIn(e)
+	ofObject := false
 	for _, logged := range requests {
 		request := new(pb.Request)
 		if request.UnmarshalVTUnsafe(logged.Data) != nil {
@@ -101,15 +107,27 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		if keyring := request.GetInstallKeys(); keyring != nil {
 			c.loggedKeyrings = append(c.loggedKeyrings, keyring.CloneVT())
 		}
-		if c.noteSplit(request, e.Index); request.Object != "" {
-			c.lastOfObject = e.Index
-		}
+		c.noteSplit(request, e.Index)
+		ofObject = ofObject || request.Object != ""
 		if id, ok := store.IDIn(request); ok && c.unprovenFrom != 0 && e.Index >= c.unprovenFrom {
 			c.Unproven = append(c.Unproven, Request{strings.Clone(request.Object), id})
+			if request.GetCommit() != nil {
+				c.unprovenHeads = append(c.unprovenHeads, strings.Clone(request.Object))
+			}
 		}
 		if commit := request.GetCommit(); commit != nil {
 			c.expected = append(c.expected, objectVersion{strings.Clone(request.Object), proof.Version(commit.Expected.GetVersion())})
 		}
+	}
+	if e.Index == 1 {
+		c.firstTerm = e.Term
+	}
+	if len(c.Unproven) > 0 {
+		return err
+	}
+	c.provenUpTo = store.Point{Index: e.Index, Term: e.Term}
+	if ofObject {
+		c.lastOfObject = e.Index
 	}
 	return err
 }

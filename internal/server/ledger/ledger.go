@@ -166,12 +166,12 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	return nil
 }
 
-// withholdDoubtfulHead takes back the answer to a read or an Open, if a salvage may have lost the object's last version without a trace.
+// withholdDoubtfulHead takes back the answer to a read or an Open, if a salvage or a restore can't vouch that the object's head is its last version.
 // It changes nothing in the store, and commits are decided as ever.
 func (d decision) withholdDoubtfulHead(request *pb.Request) {
 	if (request.GetRead() != nil || request.GetOpen() != nil) && d.ledger.doubts.Cover(d.object, &d.Object) {
 		d.Statement, d.Status = proof.Statement{}, pb.Reply_DAMAGED
-		d.Detail = fmt.Sprintf("a salvage could not read the head of %q, which may have had a version after %d. Commit its contents again", d.object, d.Object.Head.Version)
+		d.Detail = fmt.Sprintf("a salvage or a restore can't vouch for the head of %q, so version %d may not be its last. Commit its contents again", d.object, d.Object.Head.Version)
 	}
 }
 

@@ -32,6 +32,8 @@ func (d decision) commit(request *pb.Request, encoded []byte) (err error) {
 	}
 	recorded := record.Kind != 0
 	switch {
+	case d.mayBeGivenUp(&record):
+		return nil
 	case record.IsVerdict(), recorded && !record.Concerns(digest, change):
 		d.Statement = record.Statement // This is the ID's verdict, or the proof that the ID is reused.
 		return nil
@@ -113,12 +115,23 @@ func (d decision) resolve(id proof.ID) error {
 // lookup returns an ID's verdict if it has one. "Not found" is never a verdict.
 func (d decision) lookup(id proof.ID) (store.Found, error) {
 	record, err := d.ledger.store.ByID(d.object, id)
-	if record.IsVerdict() {
+	switch {
+	case d.mayBeGivenUp(&record):
+	case record.IsVerdict():
 		d.Statement = record.Statement
-	} else {
+	default:
 		d.tooOld(id)
 	}
 	return record, err
+}
+
+// mayBeGivenUp answers for an ID whose record a restore has put in doubt. Its caller may have been told that it can never commit.
+func (d decision) mayBeGivenUp(record *store.Found) bool {
+	if !d.ledger.doubts.CoverRecord(record) {
+		return false
+	}
+	d.Status, d.Detail = pb.Reply_TOO_OLD, "a loss may have given up the ID's verdict"
+	return true
 }
 
 // tooOld answers for an ID below the floor, whose record may have been dropped.

@@ -397,6 +397,7 @@ type RecordMark struct {
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	Addresses     uint64                 `protobuf:"fixed64,4,opt,name=addresses,proto3" json:"addresses,omitempty"` // ClusterMap.AddressesHash of the machines that the record then had
+	Losses        uint32                 `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`        // how many of the map's released losses the record then had the cuts of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +460,13 @@ func (x *RecordMark) GetAddresses() uint64 {
 	return 0
 }
 
+func (x *RecordMark) GetLosses() uint32 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
 var File_adminrecord_proto protoreflect.FileDescriptor
 
 const file_adminrecord_proto_rawDesc = "" +
@@ -501,13 +509,14 @@ const file_adminrecord_proto_rawDesc = "" +
 	"\rother_changes\x18\x01 \x03(\fR\fotherChanges\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\bsettings\x12\x18\n" +
 	"\alineage\x18\x03 \x01(\fR\alineage\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"n\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\x86\x01\n" +
 	"\n" +
 	"RecordMark\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\rR\x06series\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1c\n" +
-	"\taddresses\x18\x04 \x01(\x06R\taddressesB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\taddresses\x18\x04 \x01(\x06R\taddresses\x12\x16\n" +
+	"\x06losses\x18\x05 \x01(\rR\x06lossesB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_adminrecord_proto_rawDescOnce sync.Once

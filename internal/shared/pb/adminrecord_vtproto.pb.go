@@ -161,6 +161,7 @@ func (m *RecordMark) CloneVT() *RecordMark {
 	r.Series = m.Series
 	r.Number = m.Number
 	r.Addresses = m.Addresses
+	r.Losses = m.Losses
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -340,6 +341,9 @@ func (this *RecordMark) EqualVT(that *RecordMark) bool {
 		return false
 	}
 	if this.Addresses != that.Addresses {
+		return false
+	}
+	if this.Losses != that.Losses {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -672,6 +676,11 @@ func (m *RecordMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Losses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Losses))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Addresses != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Addresses))
@@ -848,6 +857,9 @@ func (m *RecordMark) SizeVT() (n int) {
 	}
 	if m.Addresses != 0 {
 		n += 9
+	}
+	if m.Losses != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Losses))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1863,6 +1875,25 @@ func (m *RecordMark) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Addresses = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
+			}
+			m.Losses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Losses |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

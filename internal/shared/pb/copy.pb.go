@@ -407,38 +407,6 @@ func (m *AccessReply) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
 
-func (m *HistoryCut) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
-func (m *Recovery) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
-func (m *Recovery_Restore) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
-func (m *Recovery_Start) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
-func (m *SignedRecordEntry) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
-func (m *RecordEntry) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
-func (m *OldAdminFiles) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
-func (m *RecordMark) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
 func (m *Stamp) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
@@ -508,6 +476,42 @@ func (m *AnchorState_Node) UnmarshalVT(data []byte) error {
 }
 
 func (m *AnchorWitness) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *HistoryCut) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *Recovery) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *Recovery_Restore) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *Recovery_Testimony) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *Recovery_Start) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *SignedRecordEntry) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *RecordEntry) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *OldAdminFiles) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *RecordMark) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
 

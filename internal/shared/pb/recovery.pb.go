@@ -110,6 +110,7 @@ type Recovery struct {
 	Start         *Recovery_Start        `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
 	EndedStarts   []uint64               `protobuf:"varint,6,rep,packed,name=ended_starts,json=endedStarts,proto3" json:"ended_starts,omitempty"` // the numbers of the entries that began them
 	StartsUnasked bool                   `protobuf:"varint,7,opt,name=starts_unasked,json=startsUnasked,proto3" json:"starts_unasked,omitempty"`  // The folders of a development cluster are about to appear, and need no word.
+	MapLosses     []*HistoryCut          `protobuf:"bytes,8,rep,name=map_losses,json=mapLosses,proto3" json:"map_losses,omitempty"`               // the cuts of all released losses that the cluster's map has, even from before the record
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,12 +194,25 @@ func (x *Recovery) GetStartsUnasked() bool {
 	return false
 }
 
+func (x *Recovery) GetMapLosses() []*HistoryCut {
+	if x != nil {
+		return x.MapLosses
+	}
+	return nil
+}
+
 // Restore makes that cluster, and ends every other.
 type Recovery_Restore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cuts          []*HistoryCut          `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`     // one for each of its shards, and with no heir each earlier cut that its source goes on beyond
-	Source        string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"` // the tag of the cluster that its source is of
-	Dir           string                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`       // where a development cluster's folders go
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cuts   []*HistoryCut          `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`     // one for each of its shards, and with no heir each earlier cut that its source goes on beyond
+	Source string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"` // the tag of the cluster that its source is of
+	Dir    string                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`       // where a development cluster's folders go
+	// The restore has ended the access log with so many changes from other evidence, then those that end keys in doubt, and then its own.
+	AddedChanges  uint32                `protobuf:"varint,4,opt,name=added_changes,json=addedChanges,proto3" json:"added_changes,omitempty"`
+	EndingChanges uint32                `protobuf:"varint,5,opt,name=ending_changes,json=endingChanges,proto3" json:"ending_changes,omitempty"`
+	AskedRootKey  string                `protobuf:"bytes,6,opt,name=asked_root_key,json=askedRootKey,proto3" json:"asked_root_key,omitempty"` // what an admin had asked for before the restore
+	Testimony     []*Recovery_Testimony `protobuf:"bytes,7,rep,name=testimony,proto3" json:"testimony,omitempty"`
+	UnsureCuts    []*HistoryCut         `protobuf:"bytes,8,rep,name=unsure_cuts,json=unsureCuts,proto3" json:"unsure_cuts,omitempty"` // It has kept what lies beyond these, and put that in doubt.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +268,102 @@ func (x *Recovery_Restore) GetDir() string {
 	return ""
 }
 
+func (x *Recovery_Restore) GetAddedChanges() uint32 {
+	if x != nil {
+		return x.AddedChanges
+	}
+	return 0
+}
+
+func (x *Recovery_Restore) GetEndingChanges() uint32 {
+	if x != nil {
+		return x.EndingChanges
+	}
+	return 0
+}
+
+func (x *Recovery_Restore) GetAskedRootKey() string {
+	if x != nil {
+		return x.AskedRootKey
+	}
+	return ""
+}
+
+func (x *Recovery_Restore) GetTestimony() []*Recovery_Testimony {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
+func (x *Recovery_Restore) GetUnsureCuts() []*HistoryCut {
+	if x != nil {
+		return x.UnsureCuts
+	}
+	return nil
+}
+
+// Testimony is what the old anchors have shown a restore of one node. They may be gone when the restore is made again.
+type Recovery_Testimony struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Records       []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`  // without their versions and promises
+	Vouched       bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"` // Those have all that the node has anchored, and it can anchor no more.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery_Testimony) Reset() {
+	*x = Recovery_Testimony{}
+	mi := &file_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery_Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery_Testimony) ProtoMessage() {}
+
+func (x *Recovery_Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery_Testimony.ProtoReflect.Descriptor instead.
+func (*Recovery_Testimony) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *Recovery_Testimony) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Recovery_Testimony) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *Recovery_Testimony) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
 // Start is recorded before an admin's word is sent. It is open until an entry ends it.
 type Recovery_Start struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +375,7 @@ type Recovery_Start struct {
 
 func (x *Recovery_Start) Reset() {
 	*x = Recovery_Start{}
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +387,7 @@ func (x *Recovery_Start) String() string {
 func (*Recovery_Start) ProtoMessage() {}
 
 func (x *Recovery_Start) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +400,7 @@ func (x *Recovery_Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery_Start.ProtoReflect.Descriptor instead.
 func (*Recovery_Start) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{1, 1}
+	return file_recovery_proto_rawDescGZIP(), []int{1, 2}
 }
 
 func (x *Recovery_Start) GetFirst() bool {
@@ -312,14 +422,14 @@ var File_recovery_proto protoreflect.FileDescriptor
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x0erecovery.proto\x12\n" +
-	"ledgerlock\"v\n" +
+	"ledgerlock\x1a\fanchor.proto\"v\n" +
 	"\n" +
 	"HistoryCut\x12\x12\n" +
 	"\x04heir\x18\x01 \x01(\rR\x04heir\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x06R\x04last\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xa0\x04\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\xaa\a\n" +
 	"\bRecovery\x126\n" +
 	"\arestore\x18\x01 \x01(\v2\x1c.ledgerlock.Recovery.RestoreR\arestore\x12*\n" +
 	"\x04loss\x18\x02 \x01(\v2\x16.ledgerlock.HistoryCutR\x04loss\x12!\n" +
@@ -327,11 +437,23 @@ const file_recovery_proto_rawDesc = "" +
 	"\bfloor_ms\x18\x04 \x01(\x03R\afloorMs\x120\n" +
 	"\x05start\x18\x05 \x01(\v2\x1a.ledgerlock.Recovery.StartR\x05start\x12!\n" +
 	"\fended_starts\x18\x06 \x03(\x04R\vendedStarts\x12%\n" +
-	"\x0estarts_unasked\x18\a \x01(\bR\rstartsUnasked\x1a_\n" +
+	"\x0estarts_unasked\x18\a \x01(\bR\rstartsUnasked\x125\n" +
+	"\n" +
+	"map_losses\x18\b \x03(\v2\x16.ledgerlock.HistoryCutR\tmapLosses\x1a\xc8\x02\n" +
 	"\aRestore\x12*\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x16.ledgerlock.HistoryCutR\x04cuts\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x10\n" +
-	"\x03dir\x18\x03 \x01(\tR\x03dir\x1a\x94\x01\n" +
+	"\x03dir\x18\x03 \x01(\tR\x03dir\x12#\n" +
+	"\radded_changes\x18\x04 \x01(\rR\faddedChanges\x12%\n" +
+	"\x0eending_changes\x18\x05 \x01(\rR\rendingChanges\x12$\n" +
+	"\x0easked_root_key\x18\x06 \x01(\tR\faskedRootKey\x12<\n" +
+	"\ttestimony\x18\a \x03(\v2\x1e.ledgerlock.Recovery.TestimonyR\ttestimony\x127\n" +
+	"\vunsure_cuts\x18\b \x03(\v2\x16.ledgerlock.HistoryCutR\n" +
+	"unsureCuts\x1ag\n" +
+	"\tTestimony\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12,\n" +
+	"\arecords\x18\x02 \x03(\v2\x12.ledgerlock.RecordR\arecords\x12\x18\n" +
+	"\avouched\x18\x03 \x01(\bR\avouched\x1a\x94\x01\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12;\n" +
 	"\x05lives\x18\x02 \x03(\v2%.ledgerlock.Recovery.Start.LivesEntryR\x05lives\x1a8\n" +
@@ -352,25 +474,31 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_recovery_proto_goTypes = []any{
-	(*HistoryCut)(nil),       // 0: ledgerlock.HistoryCut
-	(*Recovery)(nil),         // 1: ledgerlock.Recovery
-	(*Recovery_Restore)(nil), // 2: ledgerlock.Recovery.Restore
-	(*Recovery_Start)(nil),   // 3: ledgerlock.Recovery.Start
-	nil,                      // 4: ledgerlock.Recovery.Start.LivesEntry
+	(*HistoryCut)(nil),         // 0: ledgerlock.HistoryCut
+	(*Recovery)(nil),           // 1: ledgerlock.Recovery
+	(*Recovery_Restore)(nil),   // 2: ledgerlock.Recovery.Restore
+	(*Recovery_Testimony)(nil), // 3: ledgerlock.Recovery.Testimony
+	(*Recovery_Start)(nil),     // 4: ledgerlock.Recovery.Start
+	nil,                        // 5: ledgerlock.Recovery.Start.LivesEntry
+	(*Record)(nil),             // 6: ledgerlock.Record
 }
 var file_recovery_proto_depIdxs = []int32{
 	2, // 0: ledgerlock.Recovery.restore:type_name -> ledgerlock.Recovery.Restore
 	0, // 1: ledgerlock.Recovery.loss:type_name -> ledgerlock.HistoryCut
-	3, // 2: ledgerlock.Recovery.start:type_name -> ledgerlock.Recovery.Start
-	0, // 3: ledgerlock.Recovery.Restore.cuts:type_name -> ledgerlock.HistoryCut
-	4, // 4: ledgerlock.Recovery.Start.lives:type_name -> ledgerlock.Recovery.Start.LivesEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 2: ledgerlock.Recovery.start:type_name -> ledgerlock.Recovery.Start
+	0, // 3: ledgerlock.Recovery.map_losses:type_name -> ledgerlock.HistoryCut
+	0, // 4: ledgerlock.Recovery.Restore.cuts:type_name -> ledgerlock.HistoryCut
+	3, // 5: ledgerlock.Recovery.Restore.testimony:type_name -> ledgerlock.Recovery.Testimony
+	0, // 6: ledgerlock.Recovery.Restore.unsure_cuts:type_name -> ledgerlock.HistoryCut
+	6, // 7: ledgerlock.Recovery.Testimony.records:type_name -> ledgerlock.Record
+	5, // 8: ledgerlock.Recovery.Start.lives:type_name -> ledgerlock.Recovery.Start.LivesEntry
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -378,13 +506,14 @@ func file_recovery_proto_init() {
 	if File_recovery_proto != nil {
 		return
 	}
+	file_anchor_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -297,7 +297,7 @@ func TestASeedThatIsCutServesOnlyWhatCameBefore(t *testing.T) {
 		}
 		d.Do(adminID, patience, func(p *machine.Process) {
 			history := rescue.History{{Heir: 9, Last: math.MaxUint64, Shard: kept.Receipt.Shard, Index: kept.Receipt.Index}}
-			must.Get(rescue.CutSeed(backup.InDir(p.Dir(d.disk)), part, history))
+			must.Get(rescue.SeedEdit{Part: part, Census: new(rescue.Census), Known: history}.Rewrite(backup.InDir(p.Dir(d.disk))))
 		})
 		c.switchTo(c.writeFolders(d, b))
 		k := c.newClient()

@@ -29,21 +29,6 @@ func (c *cluster) names(part *pb.Part, unread string) {
 	}
 }
 
-// No disk has recorded that the last version is committed.
-func TestASalvageKeepsTheLastCommitBeforeAPowerCut(t *testing.T) {
-	for _, disks := range []int{3, 2} {
-		c := newCluster(t)
-		c.fill(1, 3)
-		c.RunFor(moment)
-		each(c.anchors, (*server).kill)
-		each(c.nodes, (*server).losePower)
-		each(c.nodes[:3-disks], (*server).kill)
-		d := c.newDesk()
-		c.switchTo(c.writeFolders(d, d.backUp(true)))
-		c.holds(3)
-	}
-}
-
 func TestASalvageNamesTheEntriesThatOneDiskCannotVouchFor(t *testing.T) {
 	c := newCluster(t)
 	c.fill(1, 3)

@@ -329,7 +329,7 @@ func TestExtractTakesNoDoubtfulHeadForTheLast(t *testing.T) {
 	_, left, _ := withAHeadPutBack(t)
 	left.backUp(true)
 	_, err := left.extract(site(17), 0)
-	must.Fail(t, err, "may have had a version after 1")
+	must.Fail(t, err, "version 1 may not be its last")
 	must.Equal(t, must.Get(left.extract(site(17), 1)), site(17))
 	must.Equal(t, must.Get(left.extract(site(6), 0)), site(6))
 }
