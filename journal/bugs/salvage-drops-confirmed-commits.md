@@ -26,6 +26,8 @@ One thing can't be known without the anchors: whether a write on a disk was also
 and helped to replace the entry, and if the salvage read that very disk and no later one. The other choice loses confirmed commits in every power cut.
 A group that lives on never relies on the inference: a seed takes such entries as uncommitted (`Part.inferred`).
 
+Since release 0.7, a new epoch [gives no verdict](salvage-counts-unanchored-write.md) from such entries unless the anchors vouch for them. Their objects read as damaged, so the loss is never silent.
+
 ## Test
 
 `scenario.TestARestoreGivesNoVerdictForASalvagesUnprovenEntries`, `scenario.TestASalvageNamesTheEntriesThatOneDiskCannotVouchFor` and `replica.TestASalvageCountsOnlyWhatNoLeaderCouldHaveUndone`.

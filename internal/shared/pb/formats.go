@@ -29,7 +29,8 @@ const (
 	// Migration: finish-upgrade begins the record from the admin's files (adminrecord/oldfiles.go).
 	Level4 = 4
 
-	// Level5 came with release 0.7.
+	// Level5 came with release 0.7. It adds:
+	//   - the values by which a restore puts verdicts in doubt (store/doubts.go).
 	Level5 = 5
 
 	// Level is this build's.
