@@ -131,9 +131,13 @@ func TestALostShardGoesOnFromTheArchive(t *testing.T) {
 func TestResumeRefusesDisksThatAreBehindTheArchive(t *testing.T) {
 	t.Parallel()
 	long(t)
-	for finding, change := range map[string]func(admin shell){
-		"shard 1 has gone back": func(admin shell) { admin.put("object", "v1") },
-		"shard 0 has gone back": func(admin shell) { admin.run(ok, "revoke", "stolen") },
+	for finding, change := range map[string]func(c cluster){
+		"shard 1 has gone back": func(c cluster) { c.admin().put("object", "v1") },
+		"shard 0 has gone back": func(c cluster) {
+			mount := c.unmountRecord() // Otherwise the record would show the rollback too.
+			c.admin().run(unknown, "revoke", "stolen")
+			mount()
+		},
 	} {
 		t.Run(finding, func(t *testing.T) {
 			t.Parallel()
@@ -148,7 +152,7 @@ func TestResumeRefusesDisksThatAreBehindTheArchive(t *testing.T) {
 			check(t, follower.Kill())
 			swap := c.snapshot(c.Machines()...)
 			follower = archiver.archiveTo(dest)
-			change(c.admin())
+			change(c)
 			follower.catchesUp()
 			check(t, follower.Kill())
 			powerCut := func() {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
-	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
 
 func TestAConfirmedRestoreRefusesAClientThatAnotherAdminRevoked(t *testing.T) {

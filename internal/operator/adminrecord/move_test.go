@@ -45,7 +45,9 @@ func TestWhereverAMoveStopsTheRecordIsReadWithNoCluster(t *testing.T) {
 		at := func(where string) *Record {
 			return must.Get(In(func(where string) (blob.Store, error) { return disks[where], nil }, where, s.first))
 		}
-		move := func(to string) error { return new(Keeper).moveEntries(t.Context(), new(pb.ClusterMap), at("old"), at(to)) }
+		move := func(to string) error {
+			return new(Keeper).moveEntries(t.Context(), new(pb.ClusterMap), at("old"), at(to))
+		}
 		disks["small"].room.Store(room)
 		is(t, move("small"), ErrUnreachable)
 

@@ -32,6 +32,8 @@ func Link(ctx context.Context, store blob.Store, name string) (string, error) {
 	switch s := store.(type) {
 	case timedStore:
 		return Link(ctx, s.Store, name)
+	case detachedStore:
+		return Link(ctx, s.Store, name)
 	case tree:
 		return host.Abs(s.path(name))
 	case *bucket:
