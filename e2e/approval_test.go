@@ -246,3 +246,22 @@ func TestAnApprovedEditOfABundleCostsLittleEvenAfterARestart(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestTheTrustVariableBindsTheAgent(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("s/1")
+	a.wrapper = []string{"env", "LEDGERLOCK_TRUST=" + newSigners(a.shell).trust}
+	a.commit("evil")
+	a.agent("").willSay("it has no approval")
+}
+
+func TestApproveRefusesASecondPolicyWithTheSameNumber(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("s/1")
+	s, source := newSigners(a.shell), t.TempDir()
+	a.commit(textOf(s.approved("one", "ann", "bob")))
+	s.newPolicy(1, "bob", "cy")
+	check(t, os.Mkdir(filepath.Join(source, "s"), 0o755))
+	check(t, os.WriteFile(filepath.Join(source, "s", "1"), []byte("two"), 0o644))
+	s.approve(failed, "new", "--from", source, "--prefix", "s/", "--policy", s.policy, "--out", s.fresh()).says("with a higher --number")
+}

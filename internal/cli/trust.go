@@ -19,13 +19,16 @@ func AddTrustFlag(cmd *cobra.Command, use string) *TrustFlag {
 	return f
 }
 
+// Path names the trust file. It is empty if there is none.
+func (f *TrustFlag) Path() string { return cmp.Or(f.path, os.Getenv("LEDGERLOCK_TRUST")) }
+
 // Checker returns one with no roots if no file is named.
 func (f *TrustFlag) Checker(cmd *cobra.Command) (*approval.Checker, error) {
 	const statements = 1024
 	if err := RefuseEmpty(cmd, "trust"); err != nil {
 		return nil, err
 	}
-	roots, err := ReadRoots(cmd, cmp.Or(f.path, os.Getenv("LEDGERLOCK_TRUST")))
+	roots, err := readRoots(cmd, f.Path())
 	return &approval.Checker{Roots: roots, Remembers: statements}, err
 }
 
@@ -38,8 +41,8 @@ func (f *TrustFlag) Require(cmd *cobra.Command) (*approval.Checker, error) {
 	return checker, err
 }
 
-// ReadRoots reads a trust file. It returns nil for an empty path.
-func ReadRoots(cmd *cobra.Command, path string) (*approval.Roots, error) {
+// readRoots reads a trust file. It returns nil for an empty path.
+func readRoots(cmd *cobra.Command, path string) (*approval.Roots, error) {
 	const limit = 1 << 20
 	if path == "" {
 		return nil, nil

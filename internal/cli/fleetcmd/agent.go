@@ -20,7 +20,7 @@ func AgentCommand() *cobra.Command {
 		Long: `Keep PATH equal to the object's verified head, and run --exec after each change.
 
 The file is replaced atomically and durably, and keeps its mode, owner and ACL.
-While the cluster is out of reach, it keeps the last version.
+While the cluster is out of reach, it keeps a good version, and installs no new one.
 With --dir, each version is a bundle. The whole directory is replaced in one step, so whatever else it held is removed.
 
 With --trust, it installs only what has been approved under a policy of those roots: see "ledgerlock approve".
@@ -37,7 +37,7 @@ it runs again within 10 s. Anything else is a failure. Going back and repairs do
 appliance's last change, unless that was a revert itself. Contents that it has applied already run no command.
 
 --exec runs again for the same version only if it failed, if the agent was killed before it had recorded the
-success, or if the file or the state directory was restored, edited or lost.
+success, after a hold, or if the file or the state directory was restored, edited or lost.
 
 If --exec fails three times on a new version, the agent puts the last good one back, runs --exec on that, and rejects
 the new one. With --confirm-within it does the same unless new connections reach the cluster, both 5 s and that long
@@ -55,7 +55,7 @@ pass it by.` + cli.ReportFormat,
 	f.AddCompressFlag(cmd)
 	cmd.Flags().StringVar(&config.File, "file", "", "the `path` to keep")
 	dir := cmd.Flags().String("dir", "", "keep the directory at this `path`, in place of --file")
-	trust := cmd.Flags().String("trust", "", "install only what has been approved, by the roots in this `file`")
+	trust := cli.AddTrustFlag(cmd, "install only what has been approved, by the roots in")
 	cmd.Flags().StringVar(&config.Check, "check", "", "a shell `command` that new contents must pass before they are installed")
 	cmd.Flags().StringVar(&config.When, "when", "", "a shell `command` that exits 0 if a change may be installed now, and 1 if it must wait")
 	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
@@ -74,14 +74,14 @@ pass it by.` + cli.ReportFormat,
 		} else if config.ConfirmWithin > 0 && f.Patience(cmd) > 0 {
 			return cli.UsageErrorf("--confirm-within can't go with --timeout, since the agent must outlast an outage to go back")
 		}
-		if err := cli.RefuseEmpty(cmd, "check", "when", "report", "trust"); err != nil {
+		if err := cli.RefuseEmpty(cmd, "check", "when", "report"); err != nil {
 			return err
 		}
-		var err error
-		if config.Roots, err = cli.ReadRoots(cmd, *trust); err != nil {
+		approvals, err := trust.Checker(cmd)
+		if err != nil {
 			return err
 		}
-		config.TrustFile = *trust
+		config.Roots, config.TrustFile = approvals.Roots, trust.Path()
 		cli.QueueOutput(cmd)
 		config.HookOutput = cli.QueueTo(os.Stderr) // The hook has its own queue, so that it can't crowd out what the agent says.
 		return f.Follow(cmd, func(c *cli.Invocation) error {

@@ -188,8 +188,12 @@ func (f *approveFlags) readHeads(c *cli.Invocation, policy *approval.Policy, ite
 		}
 		e, _ := envelope.Open(value.Contents) // What is damaged has no approval.
 		found := f.approvals.Check(object, e)
-		if found.Rule.Policy > policy.Number {
+		switch {
+		case found.Rule.Need == 0: // Agents take no note of such a policy.
+		case found.Rule.Policy > policy.Number:
 			return cli.CodeInvalid.Errorf("%q has policy %d, so policy %d is out of date", object, found.Rule.Policy, policy.Number)
+		case found.Rule.Contradicts(policy.RuleFor(object)):
+			return cli.CodeInvalid.Errorf("%q has another policy %d, with other approvers: make the policy again, with a higher --number", object, policy.Number)
 		}
 		if (approval.Memory{Rule: policy.RuleFor(object)}).Refusal(found.Grant) == "" {
 			heads[i].payload, heads[i].rank = e.Payload, found.Rank

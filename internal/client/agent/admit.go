@@ -13,6 +13,7 @@ type admission struct {
 	// head is the newest version. It is zero if that is unknown, withdrawn or a deletion.
 	head      entry
 	headTerms terms
+	isDeleted bool // The newest version is a deletion.
 	// candidate is the head, unless that is the wanted version and at hand, or an older candidate may finish first.
 	candidate candidate
 	checking  ledgerlock.Hash // The check runs on this version, unless it is zero.
@@ -29,8 +30,8 @@ type candidate struct {
 	checked bool
 	// delayed means that --when has last said not now.
 	delayed bool
-	// vetted means that the cluster has been asked whether the next version has reverted this one.
-	vetted bool
+	// inWindow means that --when has said now, since the candidate last got its turn.
+	inWindow bool
 	// former is what the file holds before its first version, once that has been read.
 	former              entry
 	failedStep, failure string
@@ -49,7 +50,8 @@ const (
 	scheduling // --when must say now.
 	connecting // A new connection must work now, so that the version can be blamed if none works later.
 	announcing // The report must say that it is tried, since the agent may be unable to report anything later.
-	vetting
+	rereading  // It must still be the head, since it may have waited for days with no word from the cluster.
+	vetting    // It is no longer the head, and may go first only if the next version has not reverted it.
 	ready
 )
 
@@ -70,7 +72,7 @@ func (e offered) happen(m *machine) {
 	m.noteEpoch(e.Epoch)
 	m.vouch(e.Hash, true)
 	m.vouch(e.Previous, true)
-	a.head, a.headTerms = e.entry, e.terms
+	a.head, a.headTerms, a.isDeleted = e.entry, e.terms, e.deleted
 	m.Trust = m.Trust.Seeing(e.terms.grant.Rule)
 	if e.deleted {
 		a.head = entry{}
@@ -100,6 +102,8 @@ func (s *state) hasTurn() bool {
 	c, k := &s.admission.candidate, &s.keeper
 	switch known := s.find(c.Hash); {
 	case c.Version == 0 || c.stage < waiting || k.held || s.running[admissionPause] || s.running[windowPause] || s.refuses():
+		return false
+	case s.toReview() != nil:
 		return false
 	case known != nil && known.Status == rejected && (known.Setback.Step != stepConfirm || known.Setback.Pause > 0):
 		return false
@@ -147,7 +151,10 @@ func (m *machine) advanceCandidate() {
 		*c = candidate{}
 	}
 	if c.stage > waiting && !m.hasTurn() {
-		c.stage, c.former = waiting, entry{}
+		c.stage, c.inWindow, c.former = waiting, false, entry{}
+	}
+	if c.stage > scheduling && m.awaitsWindow() {
+		c.stage = scheduling
 	}
 	for c.Version > 0 && !m.keeper.held && m.passesStage() {
 		c.stage++
@@ -162,6 +169,7 @@ func (m *machine) passesStage() bool {
 		m.clear()
 		return c.stage == identifying && m.passesStage()
 	case identifying:
+		m.believeFile()
 		return m.identification() == question{}
 	case waiting:
 		return m.hasTurn() && (a.released || !m.reporter)
@@ -176,13 +184,13 @@ func (m *machine) passesStage() bool {
 		e := m.lastGood()
 		return e == nil || !m.canFail() || m.has(e) && !e.Doubted
 	case scheduling:
-		return !m.schedules || m.undoesLastChange(c.Contents)
+		return !m.awaitsWindow()
 	case connecting:
 		return m.within == 0
 	case announcing:
 		return m.within == 0 || !m.reporter
 	case vetting:
-		return c.Hash == a.head.Hash || c.vetted || c.Version == 1 || a.skipped >= maxRevertedSkips
+		return c.Version == 1 || a.skipped >= maxRevertedSkips
 	}
 	return false
 }
@@ -239,13 +247,39 @@ func (m *machine) connected(a answered) {
 	c.stage = announcing
 }
 
+// reread deals with the reading of the head that comes before every install.
+func (m *machine) reread(a answered) {
+	switch c := &m.admission.candidate; {
+	case a.err != nil:
+		m.admission.skipped = 0
+		m.failCandidate("", fmt.Errorf("%s was not installed: the cluster does not say that it is still the head: %w", c.name(), a.err))
+	case a.head == c.Head:
+		c.stage = ready
+	case a.head.Version > c.Version && m.admission.skipped >= maxSkips:
+		c.stage = vetting
+	default:
+		m.giveWay()
+	}
+}
+
 // vetted deals with the answer whether the candidate has been reverted.
 func (m *machine) vetted(a answered) {
-	m.admission.candidate.vetted = true
 	if a.yes || a.err != nil {
-		m.admission.skipped++
-		m.dropCandidate()
+		m.giveWay()
+		return
 	}
+	m.admission.candidate.stage = ready
+}
+
+// giveWay is for a candidate that is no longer the head. It waits if the newer version has yet to come.
+func (m *machine) giveWay() {
+	a := &m.admission
+	if a.candidate.Hash == a.head.Hash {
+		m.failCandidate("", fmt.Errorf("%s was not installed: it is no longer the head", a.candidate.name()))
+		return
+	}
+	a.skipped++
+	m.dropCandidate()
 }
 
 func (s *state) mayInstall() bool {
@@ -259,9 +293,8 @@ func (s *state) lacksFormer() bool {
 
 // fileRead ends a readFile.
 type fileRead struct {
-	err          error
-	sum          ledgerlock.Hash
-	unrestorable bool
+	err error
+	sum ledgerlock.Hash
 }
 
 // With a link to test, anything that works now is better than nothing, even no file. What the file holds after a loss may be a lost version.
@@ -271,9 +304,9 @@ func (e fileRead) happen(m *machine) {
 	switch {
 	case e.err != nil:
 		m.failCandidate(stepWrite, fmt.Errorf("%s was not installed: %w", c.name(), e.err))
-	case e.unrestorable || e.sum == c.Contents || isBlank(e.sum) && m.within == 0:
+	case isBlank(e.sum) && m.within == 0:
 		c.former.Status = rejected
-	case m.lastLoss > 0 && !isBlank(e.sum):
+	case m.lastLoss > 0 && !isBlank(e.sum) && e.sum != c.Contents:
 		c.former.Status = lost
 		m.noteLost(&c.former)
 	}
@@ -287,7 +320,7 @@ func (m *machine) recordNext() {
 		m.Versions = slices.Insert(m.Versions, 0, c.former)
 	}
 	m.Next = entry{version: c.version, Contents: c.Contents, Status: onTrial, Within: m.within, Rank: c.terms.grant.Rank, Final: c.terms.grant.Final}
-	m.Next.Reverts = m.isRevert(c.Contents)
+	m.Next.Replaced, m.Next.Reverts = m.changeTo(c.Contents)
 	if earlier := m.find(c.Hash); earlier != nil {
 		m.Next.Setback = earlier.Setback
 	}

@@ -5,7 +5,7 @@
 //
 // The file may be a directory, which only the driver knows (tree.go).
 //
-// A new version must first be admitted (admit.go), and may need an approval (trust.go) and a time (window.go).
+// A new version must first be admitted (admit.go), and may need an approval (trust.go) and a time (window.go). It must then still be the head.
 // A change then takes four steps, and the power may fail between any two (keep.go):
 //
 //  1. The record names the new version (record.go).
@@ -140,6 +140,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer end(nil)
 	d.source, d.newest = f, f.newest
 	d.reporter = &reporter{Config: d.Config, follower: f, wake: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	f.onHead = d.reporter.noteHead
 	following.Go(func() { end(f.run(ctx)) })
 	following.Go(func() { d.reporter.run(ctx) })
 	following.Go(func() { d.reporter.showArrears(ctx) })

@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -20,7 +21,7 @@ import (
 func offline(t *testing.T, hook string) *driver {
 	d := &driver{
 		Config: Config{Hook: hook, HookTimeout: time.Minute, HookOutput: io.Discard, Installed: func(Version) {}, Note: t.Logf},
-		source: new(follower), reporter: new(reporter), checkRunner: new(runner), hookRunner: new(runner),
+		source: new(headGiver), reporter: new(reporter), checkRunner: new(runner), hookRunner: new(runner),
 		target: must.Get(findTarget(filepath.Join(t.TempDir(), "config"))),
 	}
 	d.File, d.records = d.target.path, must.Get(openRecords(t.TempDir(), "cluster", "config", &d.target))
@@ -32,8 +33,19 @@ func offline(t *testing.T, hook string) *driver {
 func (d *driver) give(t *testing.T, number ledgerlock.Version, contents string) {
 	head := ledgerlock.Head{Version: number, Hash: ledgerlock.Hash{byte(number)}}
 	d.offer = &offer{version: version{Head: head}, contents: []byte(contents)}
+	d.source.(*headGiver).newest = head
+	d.poll(t.Context())
+	d.asking.Wait()
 	d.poll(t.Context())
 }
+
+// headGiver answers the only question that an agent asks before a plain install.
+type headGiver struct {
+	follower
+	newest ledgerlock.Head
+}
+
+func (h *headGiver) readHead(context.Context) (ledgerlock.Head, error) { return h.newest, nil }
 
 func TestAHookThatMovesItsFileAsideComesToAnEnd(t *testing.T) {
 	// The first run waits until the agent has put the file back. A later one gives it two looks in which to do so.
@@ -77,12 +89,14 @@ func TestTheFileIsPutBackWhileTheHookWaitsForItsNextTry(t *testing.T) {
 func TestAVersionThatIsWithdrawnWhileItsWriteFailsIsNeverWritten(t *testing.T) {
 	d := offline(t, "")
 	d.give(t, 1, "one")
-	d.target.disk = &volatileDisk{full: true}
+	d.target.disk = &volatileDisk{dirs: map[string]*volatileDir{}, moment: func(string) {}, full: true}
 	d.give(t, 2, "lost")
 	must.Equal(t, d.state.failures[admissionPause], 1)
 	d.target.disk = realDisk{}
-	d.source.(*follower).withdraw()
-	d.handle(t.Context(), timerEnded(admissionPause)) // The loss has come since the last poll.
+	d.handle(t.Context(), timerEnded(admissionPause))
+	d.asking.Wait()
+	d.source.(*headGiver).withdraw()
+	d.handle(t.Context(), (<-d.questions[forOthers].answer).answered) // The loss has come since the last poll.
 	must.Equal(t, string(must.Get(os.ReadFile(d.File))), "one")
 	must.Equal(t, d.state.Done, true)
 }

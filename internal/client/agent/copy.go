@@ -15,8 +15,8 @@ import (
 )
 
 // The recovery folder is a hidden folder beside the file. It has all that the agent needs to put the file right without the cluster:
-// the copies that the machine asks for, each durable before a record needs it, and a mirror of the record. It exists only while
-// there are such copies. It shares the file's disk, and so its encryption, its snapshots and its free space.
+// the copies that the machine asks for, each durable before a record needs it, and a mirror of the record.
+// It shares the file's disk, and so its encryption, its snapshots and its free space.
 //
 // Anyone may list it, since a service that walks its directory may give up at a folder that it can't enter. So a copy has
 // the file's own access, and a name that says nothing of its contents. It is known by its SHA-256.
@@ -216,35 +216,39 @@ func (t *target) removeCopy(dir host.Dir, name string) error {
 	return t.disk.remove(dir, name)
 }
 
-// removeCopies removes the hold's copy, and those in the folder but some. If that leaves none, the folder goes too.
-// The mirror goes last, so that no copy is left for an older record to find.
+// removeCopies removes the hold's copy, and those in the folder but some.
 func (t *target) removeCopies(needed []ledgerlock.Hash) error {
-	beside := host.DirAt(filepath.Dir(t.path))
 	if exists(t.heldCopy()) {
-		if err := t.removeCopy(beside, filepath.Base(t.heldCopy())); err != nil {
+		if err := t.removeCopy(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.heldCopy())); err != nil {
 			return err
 		}
 	}
-	if !exists(t.folder()) {
-		return nil
-	}
 	names := t.copyNames()
-	spare := slices.DeleteFunc(t.listCopies(), func(name string) bool {
+	return t.removeFromFolder(slices.DeleteFunc(t.listCopies(), func(name string) bool {
 		return slices.ContainsFunc(needed, func(sum ledgerlock.Hash) bool { return names[sum] == name })
-	})
-	if len(needed) == 0 {
-		spare = append(spare, mirrorName+".tmp", mirrorName)
-	} else if len(spare) == 0 {
+	}))
+}
+
+// removeFolder is for a file that the agent no longer keeps. The mirror goes last, so that no copy is left for an older record to find.
+func (t *target) removeFolder() error {
+	if err := t.removeCopies(nil); err != nil || !exists(t.folder()) {
+		return err
+	}
+	if err := t.removeFromFolder([]string{mirrorName + ".tmp", mirrorName}); err != nil {
+		return err
+	}
+	return t.disk.remove(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.folder()))
+}
+
+func (t *target) removeFromFolder(names []string) error {
+	if len(names) == 0 {
 		return nil
 	}
 	dir, err := t.openFolder(t.owner())
-	for _, name := range spare {
+	for _, name := range names {
 		if err == nil && exists(filepath.Join(t.folder(), name)) {
 			err = t.removeCopy(dir, name)
 		}
 	}
-	if err != nil || len(needed) > 0 {
-		return err
-	}
-	return t.disk.remove(beside, filepath.Base(t.folder()))
+	return err
 }

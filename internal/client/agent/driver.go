@@ -218,10 +218,9 @@ func (d *driver) perform(ctx context.Context, a action) event {
 	case saveRecord:
 		d.quiet = 0
 		d.saveHeader(a.record.wanted())
-		return d.records.save(a.record, a.copies, d.contents)
+		return d.records.save(a, d.contents)
 	case readFile:
-		contents, sum, err := d.target.contents()
-		return fileRead{err, d.remember(contents, !sum.IsZero()), !d.target.canRestore(contents)}
+		return d.readFormer()
 	case writeFile:
 		return d.write(ctx, a)
 	case runCheck:
@@ -278,9 +277,18 @@ func (d *driver) look() looked {
 	}
 	touched := d.records.touched()
 	if touched {
-		d.Note("the agent's record in %s was restored from a snapshot, or removed: writing it again", d.StateDir)
+		d.Note("the agent's record in %s, or beside the file, was restored from a snapshot, or removed: writing it again", d.StateDir)
 	}
 	return looked{file, t.heldSum(), t.isMarked(holdSuffix), t.isMarked(retrySuffix), moved || touched}
+}
+
+// readFormer fails if the first version would destroy what the agent could not put back.
+func (d *driver) readFormer() fileRead {
+	contents, sum, err := d.target.contents()
+	if err == nil && !d.target.canRestore(contents) {
+		return fileRead{err: fmt.Errorf("the agent could not go back to what %s holds, since that is more than a version can hold: move it aside", d.File)}
+	}
+	return fileRead{err, d.remember(contents, !sum.IsZero())}
 }
 
 func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
@@ -334,7 +342,7 @@ func (d *driver) runHook(ctx context.Context, e entry) hookEnded {
 func (d *driver) tidy(needed []ledgerlock.Hash) error {
 	t := &d.target
 	if t.former != "" && !isClaimed(t.former) {
-		_ = t.at(t.former).removeCopies(nil) // That directory may be gone, or read-only by now.
+		_ = t.at(t.former).removeFolder() // That directory may be gone, or read-only by now.
 	}
 	t.former = ""
 	end, held := t.beginStep()

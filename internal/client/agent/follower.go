@@ -39,6 +39,7 @@ type follower struct {
 	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
 	owesReport    atomic.Bool                          // The reporter is late with its news. Each watch says so.
+	onHead        func(ledgerlock.Head)                // This is told of each head that the follower finds.
 	losses
 }
 
@@ -169,10 +170,12 @@ func (f *follower) follow(ctx context.Context) error {
 	if err == nil && f.trouble == nil {
 		f.lostAt = time.Time{}
 	}
+	if err != nil {
+		return err
+	}
+	f.onHead(head)
 	after := f.had.Head
 	switch {
-	case err != nil:
-		return err
 	case head.Version < after.Version || head.Version == after.Version && head != after:
 		return f.outlastLoss(ctx)
 	case head.Version == 0:
@@ -221,6 +224,7 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head) error {
 			return err
 		}
 		f.report(nil)
+		f.onHead(value.Head())
 		f.had, f.base, f.lacksContents = versionOf(value), value.Contents, false
 		select {
 		case <-f.newest:

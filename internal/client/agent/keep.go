@@ -57,7 +57,7 @@ const (
 type looked struct {
 	file, heldCopy ledgerlock.Hash
 	held, retry    bool
-	// recordStale means that the stored record has been changed by someone else, or names a path that a link no longer leads to.
+	// recordStale means that the stored record or its mirror has been changed by someone else, or names a path that a link no longer leads to.
 	recordStale bool
 }
 
@@ -68,6 +68,9 @@ func (e looked) happen(m *machine) {
 	k := &m.keeper
 	if e.file != k.file && m.admission.candidate.stage == heldBack && !m.has(m.wanted()) {
 		m.admission.candidate = candidate{}
+	}
+	if k.heldCopy.IsZero() && !e.heldCopy.IsZero() { // The hold may have ended unseen.
+		m.fileChanged()
 	}
 	k.file, k.heldCopy, k.retryAsked, k.blind = e.file, e.heldCopy, e.retry, false
 	k.retryTaken = k.retryTaken && e.retry
@@ -119,12 +122,13 @@ func (m *machine) wantedChanged() {
 	m.admission.candidate.stage = clearing
 }
 
-// beginHold has a trial start again from its hook, since whatever works during a hold may be the technician's doing.
+// beginHold has the hook run again, since the service may load an edit that is then undone. A trial starts again from there,
+// since whatever works during a hold may be the technician's doing.
 func (m *machine) beginHold() {
 	m.note("%s is held, and stays as it is until \"ledgerlock local release\"", m.path)
 	m.admission.released, m.keeper.owesHook, m.keeper.heldInRun = false, false, m.keeper.run == underWay
+	m.fileChanged()
 	if m.trial() != nil {
-		m.fileChanged()
 		m.keeper.edited = true
 	} else if m.judges() { // The wait for the link counts as cut short, even if it has yet to begin.
 		m.Waits = max(m.Waits, 1)

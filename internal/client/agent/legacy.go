@@ -99,3 +99,17 @@ func (l *legacySetback) convert(v verdict, isRejected bool, backTo *entry) entry
 	}
 	return e
 }
+
+// fillInChanges gives the entries of releases up to 0.6 the facts about their changes, as far as the list has them.
+func (r *record) fillInChanges() {
+	fill := func(e *entry, before []entry) {
+		if e.Replaced.IsZero() && e.Version > 0 && e.Status != rejected {
+			replaced, reverts := (&record{Versions: before}).changeTo(e.Contents)
+			e.Replaced, e.Reverts = replaced, e.Reverts || reverts
+		}
+	}
+	for i := range r.Versions {
+		fill(&r.Versions[i], r.Versions[:i])
+	}
+	fill(&r.Next, r.Versions)
+}

@@ -90,7 +90,7 @@ func TestEachRecordOfRelease05IsTakenUpWhereItWasLeft(t *testing.T) {
 
 				s.run(5 * time.Minute)
 				s.ends(want.file, want.hooks, want.report)
-				if info, err := os.Stat(file.folder()); err == nil {
+				if info, err := os.Stat(file.folder()); err == nil && len(file.listCopies()) > 0 {
 					s.expect("the folder's mode and copies", fmt.Sprint(info.Mode().Perm(), len(strings.Join(file.listCopies(), ""))), "-rwxr-xr-x 6")
 				}
 				s.apply("last")

@@ -128,6 +128,16 @@ func (m *machine) cleared(mayReplace bool) {
 	}
 }
 
+// believeFile forgets a record that may be from a snapshot, if the file holds the candidate. So nothing that delays
+// the candidate can make the agent write the record's older version over it.
+func (m *machine) believeFile() {
+	c, w := &m.admission.candidate, m.wanted()
+	if w != nil && !m.has(w) && !m.mirrored && m.keeper.file == c.Contents {
+		m.note("%s holds %s already, so the agent's record is out of date", m.path, c.name())
+		m.startAfresh()
+	}
+}
+
 // identification returns the question which version the file holds, or held at its hold, if the record may be from a snapshot.
 // It returns zero if the record explains the file, or if no version lies between the record's and the candidate.
 func (s *state) identification() question {
@@ -167,12 +177,12 @@ func (m *machine) startAfresh() {
 // toFetch returns a version whose contents are needed and missing, or nil. None is while the record may be from a snapshot.
 func (s *state) toFetch() *entry {
 	c, w, last := &s.admission.candidate, s.wanted(), s.lastGood()
-	switch isCurrent := s.has(w) || c.stage >= waiting; {
+	switch isCurrent := s.has(w) || c.stage >= waiting || s.mirrored && s.admission.isDeleted; {
 	case !isCurrent || w == nil:
 		return nil
 	case last != nil && !s.has(last) && (c.stage == preparing || s.trial() != nil && (s.hooks || w.Within > 0)):
 		return last
-	case !s.has(w) && !s.admits() && s.keeper.file != c.Contents: // A file with the head's contents may be later than the record.
+	case !s.has(w) && !s.admits():
 		return w
 	}
 	return nil

@@ -107,6 +107,8 @@ type (
 	saveRecord struct {
 		record record
 		copies []ledgerlock.Hash
+		// isCurrent is false while the record may be from a snapshot. Such a record starts no mirror.
+		isCurrent bool
 	}
 	// readFile takes the file's contents into memory. It ends with fileRead.
 	readFile struct{}
@@ -157,14 +159,15 @@ func (e *started) happen(m *machine) {
 	m.resumeFile(e.look)
 }
 
-// save asks for a save if one is due, and reports whether it has. A record that names nothing for the file is not worth one.
+// save asks for a save if one is due, and reports whether it has. A record that names neither a version nor a policy is not worth one.
 func (m *machine) save() bool {
 	copies := m.copies()
 	changed := !m.equal(&m.saved) || !slices.Equal(copies, m.savedCopies)
-	if !changed && (!m.mustSave || m.running[savePause]) || m.wanted() == nil && !m.installs() {
+	if !changed && (!m.mustSave || m.running[savePause]) || m.wanted() == nil && !m.installs() && m.Trust.Rule.Policy == 0 {
 		return false
 	}
-	m.do(saveRecord{m.record, copies})
+	isCurrent := m.wanted() == nil || m.has(m.wanted()) || m.installs() || len(copies) > 0
+	m.do(saveRecord{m.record, copies, isCurrent})
 	return true
 }
 

@@ -55,7 +55,7 @@ func is(sum ledgerlock.Hash, k kind) bool { return strings.Contains(texts[sum], 
 var factorySum, editSum = sumOf(fine, 98), sumOf(fine, 99)
 
 // faults counts what may still happen.
-type faults struct{ commits, crashes, edits, holds, outages, fullDisks, losses, restores, retries, closings int8 }
+type faults struct{ commits, crashes, edits, holds, outages, fullDisks, losses, restores, retries, closings, newFlags int8 }
 
 // world is a state of the search.
 type world struct {
@@ -88,7 +88,14 @@ type facts struct {
 	closed  bool
 	cleared ledgerlock.Hash
 	// passed has the contents of the last version to be reported as applied, and the other contents before those.
+	// The second is zero if the first was a revert.
 	passed [2]ledgerlock.Hash
+	// awaited is the index of the head at the last moment when a version was known to be waiting.
+	awaited int
+	// adopted means that the appliance ran the first version's contents before it had an agent.
+	adopted bool
+	// These have the flags with which each version's install began.
+	testsLink, hadRoots [maxVersions + 1]bool
 
 	// The checks go by the rest, and never by the agent's record. Versions are indexed by the order of their commits.
 	written           version // The agent last gave the file this.
@@ -100,6 +107,7 @@ type facts struct {
 	rolledBack        [maxVersions + 1]string // This is the step that a version was rejected for.
 	applied           version                 // This is the last version that was reported as applied.
 	keepsLost         bool
+	hasEdits          bool // The search has edits.
 	wasEdited         bool
 	wasCutOff, forgot bool // A question has failed since the last install, and the record has been replaced by an old one.
 }
@@ -112,11 +120,13 @@ func (w *world) commit(k kind) {
 	w.ids++
 	e := entry{version: version{Head: ledgerlock.Head{Version: ledgerlock.Version(w.length + 1), Hash: ledgerlock.Hash{byte(w.ids)}}, Epoch: w.epoch}}
 	e.Previous, e.Contents = w.head().Hash, sumOf(k, w.ids)
-	if k == reverted {
+	if k == reverted && w.length == 0 {
+		e.Contents = sumOf(fine, w.ids)
+	} else if k == reverted {
 		e.Contents = w.chain[0].Contents
 	}
 	w.terms[w.length] = terms{}
-	if w.agent.hasRoots() {
+	if w.policy > 0 {
 		w.terms[w.length].grant = w.approve(k, &e)
 	}
 	w.chain[w.length] = e
@@ -143,6 +153,8 @@ func (w *world) lastLoss() uint32 { return w.told }
 
 func (w *world) connect(context.Context) (ledgerlock.Head, error) { return w.head().Head, nil }
 
+func (w *world) readHead(context.Context) (ledgerlock.Head, error) { return w.head().Head, nil }
+
 func (w *world) has(_ context.Context, head ledgerlock.Head) (bool, error) {
 	return w.inChain(head), nil
 }
@@ -154,7 +166,15 @@ func (w *world) fetch(_ context.Context, v ledgerlock.Version) (offer, error) {
 	if w.liesInFetches {
 		return offer{version: w.chain[v-1].version, contents: []byte(texts[sumOf(forged, 0)])}, nil
 	}
-	return offer{version: w.chain[v-1].version, contents: []byte(texts[w.chain[v-1].Contents])}, nil
+	return offer{version: w.chain[v-1].version, contents: []byte(texts[w.chain[v-1].Contents]), terms: w.termsOf(v)}, nil
+}
+
+// termsOf returns what this agent reads in a version's envelope.
+func (w *world) termsOf(v ledgerlock.Version) terms {
+	if w.agent.hasRoots() {
+		return w.terms[v-1]
+	}
+	return terms{unfit: w.terms[v-1].unfit}
 }
 
 // violation is what a check panics with.
@@ -224,14 +244,16 @@ func (w *world) check(r report) {
 			require(o.Repaired == "" || w.drifted || o.Repaired == texts[editSum]+"." || o.Repaired == ".", "going back is not reported as a repair")
 			require(o.Repaired != "" || !w.isDir || !w.drifted, "a repair is reported")
 			require(w.hooked, "an applied version's hook has succeeded since the file was written")
-			if w.agent.schedules && w.writtenSum != w.passed[0] {
+			if w.writtenSum == w.passed[1] && !w.forgot {
+				w.passed = [2]ledgerlock.Hash{w.writtenSum}
+			} else if w.writtenSum != w.passed[0] {
 				w.passed = [2]ledgerlock.Hash{w.writtenSum, w.passed[0]}
 			}
 			w.applied, w.rolledBack[i] = version{Head: ledgerlock.Head{Version: o.Version, Hash: o.Hash}, Epoch: o.Epoch}, ""
 		}
 		require(w.rolledBack[i] == "" || o.Status == fleet.Failed || o.Status == fleet.Released, "a rejected version stays failed until it passes")
 		require(o.Status != fleet.Scheduled || w.written.Hash != o.Hash, "no version is scheduled once it is in the file")
-		require(o.Status != fleet.Held || w.agent.within == 0 || w.proven[i] || w.forgot || w.written.Hash != o.Hash, "a hold excuses no unfinished trial")
+		require(o.Status != fleet.Held || !w.testsLink[i] || w.proven[i] || w.forgot || w.written.Hash != o.Hash, "a hold excuses no unfinished trial")
 		if o.RolledBack {
 			w.rolledBack[i] = o.Step
 		}
@@ -281,7 +303,7 @@ func (w *world) perform() event {
 	case tidy:
 		if refusal == nil {
 			w.copies = slices.DeleteFunc(slices.Clone(w.copies), func(sum ledgerlock.Hash) bool { return !slices.Contains(a.copies, sum) })
-			w.heldCopy, w.hasMirror = ledgerlock.Hash{}, w.hasMirror && len(a.copies) > 0
+			w.heldCopy = ledgerlock.Hash{}
 		}
 		return cleaned{refusal}
 	case removeRetry:
@@ -296,6 +318,9 @@ func (w *world) save(a saveRecord) recordSaved {
 	if w.isFull && (!w.hasMirror || a.record.installs()) {
 		return recordSaved{err: syscall.ENOSPC}
 	}
+	if i := indexOf(a.record.Next.version); a.record.installs() {
+		w.testsLink[i], w.hadRoots[i] = w.agent.within > 0, w.agent.hasRoots()
+	}
 	w.stored, w.remembersSecond = a.record, w.remembersSecond || w.sawSecond
 	if e := a.record.wanted(); e != nil && e.Status == good && e.isAfter(w.written) && e.Contents == w.writtenSum && w.hooked {
 		w.written, w.proven[indexOf(e.version)], w.drifted = e.version, w.proven[indexOf(w.written)], false // It has passed as it is.
@@ -306,9 +331,10 @@ func (w *world) save(a saveRecord) recordSaved {
 	}
 	for _, sum := range a.copies {
 		if !slices.Contains(w.copies, sum) {
-			w.copies, w.hasMirror = append(slices.Clip(w.copies), sum), true
+			w.copies = append(slices.Clip(w.copies), sum)
 		}
 	}
+	w.hasMirror = w.hasMirror || a.isCurrent
 	return recordSaved{durable: true}
 }
 
@@ -323,7 +349,7 @@ func (w *world) write(a writeFile) fileWritten {
 	}
 	require(w.agent.retains(e.Contents) || e.Contents.IsZero(), "the driver has what it is to write")
 	require(!is(e.Contents, invalid) || !w.agent.checks, "only what has passed the check is written")
-	if w.agent.hasRoots() {
+	if w.agent.hasRoots() && (w.hadRoots[i] || e.Version == 0) {
 		w.checkApproved(e, a.install)
 	}
 	if w.agent.hasRoots() || w.agent.schedules {
@@ -334,17 +360,20 @@ func (w *world) write(a writeFile) fileWritten {
 	require(e.Status != onTrial || w.stored.Next.Head == e.Head || w.stored.wanted() != nil && w.stored.wanted().Head == e.Head && !w.stored.Done,
 		"the record names a version on trial before the file gets it")
 	isWithheld := w.liesInFetches && (e.Version == 0 || w.forgot) // The appliance has lost that version, and can't get it again.
-	require(!w.applied.isAfter(e.version) || w.epoch > 1 || w.forgot && w.left.edits == 0 || isWithheld, "an applied version is never taken back")
+	isExcused := w.forgot && (w.hasEdits && w.left.edits == 0 || w.file != w.writtenSum || e.Version == 0 || e.Contents == w.head().Contents)
+	require(!w.applied.isAfter(e.version) || w.epoch > 1 || isExcused || isWithheld, "an applied version is never taken back")
 	holdsLost := w.written.Version > 0 && !w.inChain(w.written.Head) && w.file == w.writtenSum
 	require(!holdsLost || !w.written.isAfter(e.version) || w.agent.left() != nil && !a.install, "an older version replaces a lost one only to go back")
 	if a.install {
 		require(w.inChain(e.Head) || w.told < w.epoch, "no version is installed once its loss is known")
-		require(w.rolledBack[i] != stepHook || w.epoch > 1, "a version whose hook has failed is tried again only on request")
+		require(w.rolledBack[i] != stepHook || w.epoch > 1 || w.forgot, "a version whose hook has failed is tried again only on request")
 		require(w.agent.within == 0 || w.reported[i] == fleet.Confirming || w.reported[i] == fleet.Failed, "a trial of the link is reported before it begins")
-		require(!w.agent.schedules || w.cleared == e.Hash || slices.Contains(w.passed[:], e.Contents), "only a revert is installed outside its window")
-		w.wasCutOff, w.cleared = false, ledgerlock.Hash{}
+		require(!w.agent.schedules || w.cleared == e.Hash || slices.Contains(w.passed[:], e.Contents) || w.file == e.Contents,
+			"only a revert changes the file outside its window")
+		require(i >= w.awaited || !w.inChain(e.Head), "no version is installed that was replaced while it waited")
+		w.wasCutOff, w.cleared, w.awaited = false, ledgerlock.Hash{}, 0
 	} else if e.Head != w.written.Head && !w.forgot {
-		require(e.Version == 0 || w.proven[i], "the agent goes back only to a version that has passed")
+		require(e.Version == 0 || w.proven[i] || w.adopted && i == 1, "the agent goes back only to a version that has passed")
 	}
 	result := fileWritten{changed: true}
 	if w.isDir && !a.install && w.file != e.Contents {
@@ -355,11 +384,19 @@ func (w *world) write(a writeFile) fileWritten {
 	return result
 }
 
+// noteWait is for the end of anything that may have taken long.
+func (w *world) noteWait() {
+	if w.agent.admission.candidate.Version > 0 && !w.agent.installs() && w.agent.admission.candidate.stage <= scheduling {
+		w.awaited = indexOf(w.head().version)
+	}
+}
+
 var errExit = errors.New("exit status 1")
 
 // endCommand goes by the file as it is now, as a hook does that waits for its application's health.
 func (w *world) endCommand() {
 	w.inCommand = false
+	w.noteWait()
 	if checking := w.agent.admission.checking; !checking.IsZero() {
 		c := w.agent.admission.candidate
 		w.tell(checkEnded{map[bool]error{true: errExit}[c.Hash == checking && is(c.Contents, invalid)]})
@@ -375,7 +412,7 @@ func (w *world) endCommand() {
 		e.err = errExit
 	} else if wanted := w.agent.wanted(); w.loaded == wanted.Contents {
 		w.hooked = w.hooked || w.file == w.loaded
-		w.proven[indexOf(w.written)] = w.proven[indexOf(w.written)] || w.agent.within == 0 && !is(w.loaded, failing)
+		w.proven[indexOf(w.written)] = w.proven[indexOf(w.written)] || !w.testsLink[indexOf(w.written)] && !is(w.loaded, failing)
 	}
 	w.tell(e)
 }
@@ -414,8 +451,8 @@ func (w *world) follow(really bool) bool {
 		w.told, w.offered = w.epoch, ledgerlock.Hash{}
 		w.tell(lossHeard{true, w.epoch})
 	default:
-		w.offered, w.sawSecond = w.head().Hash, w.sawSecond || w.terms[w.length-1].grant.Rule.Policy == 2
-		w.tell(offered{entry: w.head(), terms: w.terms[w.length-1]})
+		w.offered, w.sawSecond = w.head().Hash, w.sawSecond || w.termsOf(w.head().Version).grant.Rule.Policy == 2
+		w.tell(offered{entry: w.head(), terms: w.termsOf(w.head().Version)})
 	}
 	return true
 }
@@ -423,7 +460,7 @@ func (w *world) follow(really bool) bool {
 func (w *world) crash(reboots bool) {
 	w.agent, w.pending, w.isUp, w.inCommand, w.fileReplaced = state{settings: w.agent.settings}, nil, false, false, false
 	w.offered, w.told, w.drifted, w.sawSecond = ledgerlock.Hash{}, 0, false, false
-	w.cleared = ledgerlock.Hash{}
+	w.cleared, w.awaited = ledgerlock.Hash{}, 0
 	if reboots {
 		w.load(w.file)
 	}
@@ -433,6 +470,9 @@ func (w *world) start() {
 	w.isUp, w.told = true, 1
 	if e := w.stored.wanted(); e != nil {
 		w.told = max(e.Epoch, 1)
+	}
+	if w.agent.hasRoots() && w.grants[indexOf(w.written)].Rule.Policy == 2 && w.reported[indexOf(w.written)] == fleet.Applied {
+		w.remembersSecond = true
 	}
 	known := slices.DeleteFunc(append([]ledgerlock.Hash{w.file, w.heldCopy}, w.copies...), ledgerlock.Hash.IsZero)
 	w.tell(&started{w.stored, w.hasMirror, known, w.look()})
@@ -463,6 +503,6 @@ func (w *world) key(seed maphash.Seed) uint64 {
 	maphash.WriteComparable(&h, a.admission)
 	maphash.WriteComparable(&h, a.asked)
 	maphash.WriteComparable(&h, a.failures)
-	maphash.WriteComparable(&h, [...]any{a.link, a.mirrored, a.lastLoss, a.saveFailure, a.mustSave, a.durable, a.durablyPassed[0], a.running, fmt.Sprintf("%T", w.pending)})
+	maphash.WriteComparable(&h, [...]any{a.link, a.mirrored, a.lastLoss, a.saveFailure, a.mustSave, a.durable, a.durablyPassed[0], a.running, a.settings, fmt.Sprintf("%T", w.pending)})
 	return h.Sum64()
 }

@@ -92,7 +92,7 @@ func TestAReleaseUndoesTheEditWheneverTheAgentWasStopped(t *testing.T) {
 				s.after(2*time.Second, s.release)
 				s.run(time.Minute)
 				s.ends("good", "good, good", "2 failed check")
-				s.expect("the folder is left", exists(s.agent.target.folder()), false)
+				s.expect("what is left", s.litter(), "")
 			})
 		}
 	}
@@ -176,7 +176,7 @@ func TestAVersionThatIsReplacedDuringItsCheckIsSkippedEvenIfItIsNotReverted(t *t
 // A restart would put the version on trial again, and could take it back.
 func TestAVersionIsNotAppliedUntilThatIsOnTheDisk(t *testing.T) {
 	atSite(t, 0, func(s *site) {
-		s.duringHook(func() { s.disk.full = true }) // A first version has no mirror to fall back on.
+		s.duringHook(func() { s.loseMirror(); s.disk.full = true })
 		s.apply("first")
 		s.ends("first", "first", "1 failed write")
 		s.after(10*time.Second, func() { s.disk.full = false })
@@ -284,6 +284,7 @@ func TestARevertedVersionIsSkippedHoweverManyCameBeforeIt(t *testing.T) {
 func TestAHoldMakesNoFolder(t *testing.T) {
 	atSite(t, 0, func(s *site) {
 		s.apply("good")
+		s.loseMirror()
 		s.holdAndEdit("mended")
 		s.holdAndEdit("mended again")
 		s.expect("there is a folder", exists(s.agent.target.folder()), false)
@@ -291,7 +292,7 @@ func TestAHoldMakesNoFolder(t *testing.T) {
 		s.outage(time.Hour)
 		s.run(time.Minute)
 		s.expect("the file", s.file(), "good")
-		s.expect("the entries of its directory", len(must.Get(os.ReadDir(s.root+"/etc"))), 1)
+		s.expect("what is left", s.litter(), "")
 	})
 }
 

@@ -62,15 +62,15 @@ func (st story) play(t *testing.T, b breaks) (moments int) {
 			s.onCut = func() { s.outage(5 * within) }
 		}
 		s.commit(st.head)
-		s.runUntilQuiet(func() bool { // The folder of an applied version stays until the last test of the link.
-			return s.reported() == st.report && (s.outcome.RolledBack || !exists((&target{path: s.path()}).folder()))
+		s.runUntilQuiet(func() bool { // The copy for an applied version stays until the last test of the link.
+			return s.reported() == st.report && (s.outcome.RolledBack || len(s.agent.target.listCopies()) == 0)
 		})
 		moments, s.cuts = s.moments, nil
 		s.expect("the file", s.file(), st.file)
 		s.expect("the hook's last run", s.hooks[len(s.hooks)-1], st.file)
 		s.expect("the report", s.reported(), st.report)
 		s.expect("a copy is left", len(s.agent.target.listCopies()) > 0, strings.Contains(st.report, "back") && st.file != noFile)
-		s.expect("the folder is left", exists(s.agent.target.folder()), strings.Contains(st.report, "back"))
+		s.expect("the mirror is left", exists(s.agent.target.mirrorFile()), true)
 		most := st.mostRuns
 		if !strings.Contains(st.report, "failed hook") {
 			if most += len(b.cuts); b.outage { // A trial that the outage has spoilt is repeated.

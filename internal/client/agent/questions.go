@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 )
 
 // question is something that the machine needs to know from the cluster. The driver answers it within its limit (source.go).
@@ -30,12 +31,16 @@ const (
 	askReach
 	// askConnect reads the head on one new connection.
 	askConnect
+	// askHead reads the head on the connection that is open.
+	askHead
 	// These three ask whether the version is in the object's chain.
 	askToClear
 	askAboutDoubt
 	askBeforeGoingBack
 	// askContents fetches the version, or answers that it is gone.
 	askContents
+	// askApproval fetches the version for its approval.
+	askApproval
 	// askIdentity compares the file, and the hold's copy, with the versions between two.
 	askIdentity
 	// askReverted asks whether the version after this one has put back the one before it.
@@ -62,6 +67,8 @@ type answered struct {
 	head ledgerlock.Head
 	// found is the version that was fetched, or that the hold's copy has. The driver has its contents. It is zero for none.
 	found entry
+	// grant is that version's.
+	grant approval.Grant
 	// later is a version that the file may hold, or 0.
 	later ledgerlock.Version
 }
@@ -108,10 +115,14 @@ func (s *state) nextQuestion() question {
 		return about(askAboutDoubt, s.inDoubt(), askTimeout)
 	case s.toFetch() != nil:
 		return about(askContents, s.toFetch(), fetchTimeout)
+	case s.toReview() != nil:
+		return about(askApproval, s.toReview(), fetchTimeout)
 	}
 	switch c.stage {
 	case connecting:
 		return about(askConnect, &c.entry, min(s.within, askTimeout))
+	case rereading:
+		return about(askHead, &c.entry, askTimeout)
 	case vetting:
 		return about(askReverted, &c.entry, fetchTimeout)
 	}
@@ -127,12 +138,14 @@ func (a answered) happen(m *machine) {
 		m.linkTested(q, a)
 	case askConnect:
 		m.connected(a)
+	case askHead:
+		m.reread(a)
 	case askReverted:
 		m.vetted(a)
 	case askToRelease:
 		m.admission.released = true
 	case askToAnnounce:
-		c.stage = vetting
+		c.stage = rereading
 	case askBeforeGoingBack:
 		m.heardOfChain(q.about, a)
 		m.giveUpOnHook(a)
@@ -155,6 +168,8 @@ func (m *machine) learnFrom(q question, a answered) {
 		m.heardOfChain(q.about, a)
 	case askContents:
 		m.fetched(q.about, a.found)
+	case askApproval:
+		m.reviewed(q.about, a.grant)
 	case askIdentity:
 		m.identified(a)
 	}

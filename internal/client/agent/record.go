@@ -57,6 +57,7 @@ type records struct {
 	disk            disk
 	lock            io.Closer
 	seen            fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
+	seenMirror      fs.FileInfo // This is the mirror as it was then. It is nil if there was none.
 }
 
 // openRecords names the folder after the path that the user gave, which stays the same when a link on it changes.
@@ -144,12 +145,13 @@ func (r *records) load() (_ record, mirrored bool, _ error) {
 	}
 	loaded, isSound := s.record, s.isSound()
 	mirrored = s.Serial > 0 && s.Serial == mirror.Serial
-	if len(s.Versions) == 0 && !s.installs() {
+	if len(s.Versions) == 0 && !s.installs() && (s.Version > 0 || s.State != "") {
 		loaded, isSound = s.convert(mirrored)
 	}
 	if !isSound {
 		return record{}, false, fmt.Errorf("%w: %s", errDamaged, r.file())
 	}
+	loaded.fillInChanges()
 	return loaded, mirrored, nil
 }
 
@@ -195,9 +197,9 @@ func (r *records) encode(next record) []byte {
 	return append(withChecksum(data[:len(data)-1]), '\n')
 }
 
-// touched reports whether something else has changed the record since it was saved.
+// touched reports whether something else has changed the record, or its mirror, since it was saved.
 func (r *records) touched() bool {
-	if r.seen == nil || unchanged(r.file(), r.seen) {
+	if r.seen == nil || unchanged(r.file(), r.seen) && (r.seenMirror == nil || unchanged(r.kept.mirrorFile(), r.seenMirror)) {
 		return false
 	}
 	r.seen = nil
@@ -205,9 +207,9 @@ func (r *records) touched() bool {
 }
 
 // save stores some copies, the mirror and the record, in that order. No install is recorded without its copies, but any other
-// record goes wherever there is room. A record with no copies starts no mirror, since it may be from a snapshot.
-func (r *records) save(next record, copies []ledgerlock.Hash, contents map[ledgerlock.Hash][]byte) (result recordSaved) {
-	t := r.kept
+// record goes wherever there is room.
+func (r *records) save(a saveRecord, contents map[ledgerlock.Hash][]byte) (result recordSaved) {
+	t, next, copies := r.kept, a.record, a.copies
 	r.serial++
 	r.seen = nil
 	data := r.encode(next)
@@ -226,7 +228,7 @@ func (r *records) save(next record, copies []ledgerlock.Hash, contents map[ledge
 			result.err, result.durable = cmp.Or(result.err, err), result.durable || err == nil
 		}
 	}
-	if len(copies) > 0 || t.mirrorSize() > 0 {
+	if a.isCurrent || t.mirrorSize() > 0 {
 		store(func() error { return t.saveMirror(data, next.installs()) })
 	}
 	store(func() error { return r.write(data) })
@@ -234,6 +236,7 @@ func (r *records) save(next record, copies []ledgerlock.Hash, contents map[ledge
 		result.err = r.disk.remove(host.DirAt(r.path), oldCopyName)
 	}
 	if result.err == nil {
+		r.seenMirror, _ = os.Stat(t.mirrorFile())
 		r.seen, result.err = os.Stat(r.file())
 	}
 	return result
@@ -251,9 +254,9 @@ func (r *records) write(data []byte) error {
 	})
 }
 
-// The mirror is a second file with the record, in the recovery folder. It is written first, so a trial outlasts the loss or
-// the restore of the state directory. It is written in place, so a full disk takes it too. A write that is torn fails
-// its checksum, and the state directory then has the record from before.
+// The mirror is a second file with the record, in the recovery folder. It is written first, and it stays for good, so trials,
+// rejections and approvals outlast the loss or the restore of the state directory. It is written in place, so a full disk
+// takes it too. A write that is torn fails its checksum, and the state directory then has the record from before.
 const (
 	mirrorName = "record"
 	// mirrorRoom is how much a record may grow within its mirror. It is more than a failure and its longest text need.

@@ -22,7 +22,7 @@ func TestRootsAgentLeavesItsRecordsToTheUserAbove(t *testing.T) {
 	r := must.Get(openRecords(state, "cluster", "config", &target{named: "file", path: "file"}))
 	defer r.close()
 	for range 2 { // The second save follows a removal of the directory.
-		must.Do(r.save(record{}, nil, nil).err)
+		must.Do(r.save(saveRecord{}, nil).err)
 		for _, path := range []string{state, filepath.Dir(r.path), r.path, r.file()} {
 			must.Equal(t, host.OwnerOf(must.Get(os.Stat(path))), user)
 		}
@@ -41,7 +41,7 @@ func TestRootsCopyIsNotTheStateDirectorysUsers(t *testing.T) {
 	r := must.Get(openRecords(filepath.Join(home, "state"), "cluster", "config", &file))
 	defer r.close()
 	sum, path := ledgerlock.Hash(sha256.Sum256([]byte("secret"))), filepath.Join(file.folder(), "copy-1")
-	must.Do(r.save(record{}, []ledgerlock.Hash{sum}, map[ledgerlock.Hash][]byte{sum: []byte("secret")}).err)
+	must.Do(r.save(saveRecord{copies: []ledgerlock.Hash{sum}}, map[ledgerlock.Hash][]byte{sum: []byte("secret")}).err)
 	info := must.Get(os.Stat(path))
 	must.Equal(t, host.OwnerOf(info), 0)
 	must.Equal(t, info.Mode(), 0o600)

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -81,6 +83,7 @@ func TestAFileThatChangedWhileNoAgentRanIsPutBackUnlessItMayHoldALaterVersion(t 
 			s.commit("two")
 			s.commit("invalid")
 			s.hooks = nil
+			s.loseMirror()
 			s.edit(test.found)
 			if test.found == noFile {
 				s.byHand(os.Remove(s.path()))
@@ -110,6 +113,7 @@ func TestTheFileIsPutBackWhileACommandRuns(t *testing.T) {
 func TestTheAgentStartsAfreshAfterAFlippedBitInItsRecord(t *testing.T) {
 	atSite(t, 0, func(s *site) {
 		s.apply("one")
+		s.loseMirror()
 		path := s.agent.records.file()
 		s.byHand(os.WriteFile(path, bytes.Replace(must.Get(os.ReadFile(path)), []byte(`"version":1`), []byte(`"version":9`), 1), 0o600))
 		s.run(time.Minute)
@@ -175,7 +179,7 @@ func TestAChangeThatCutsTheLinkLateInItsWaitIsTakenBack(t *testing.T) {
 				s.ends("good", "good, new, good", "2 failed confirm, back to 1")
 			} else {
 				s.ends("new", "good, new", "2 applied")
-				s.expect("the folder is left", exists(s.agent.target.folder()), false)
+				s.expect("what is left", s.litter(), "")
 			}
 		})
 	}
@@ -187,7 +191,7 @@ func TestAnAppliedVersionStaysIfTheNextStartHasNoLink(t *testing.T) {
 		s.outage(time.Hour)
 		s.run(10 * time.Minute)
 		s.ends("new", "good, new", "2 applied")
-		s.expect("the folder is left", exists(s.agent.target.folder()), false)
+		s.expect("what is left", s.litter(), "")
 	})
 }
 
@@ -340,7 +344,7 @@ func TestALinkThatReturnsWhileTheAgentIsNotLookingRejectsNothing(t *testing.T) {
 				time.Sleep(2 * time.Minute)
 			}
 			s.run(10 * time.Minute)
-			s.ends("new", "good, new, good, new", "2 applied")
+			s.ends("new", map[bool]string{true: "good, new, good, good, new", false: "good, new, good, new"}[held], "2 applied")
 		})
 	}
 }
@@ -354,5 +358,37 @@ func TestARejectedVersionDoesNotReturnWhenALaterOneFails(t *testing.T) {
 		s.after(5*time.Minute, func() { s.commit("late too") })
 		s.run(20 * time.Minute)
 		s.ends("good", "good, late, good, late too, good", "3 failed confirm, back to 1")
+	})
+}
+
+func TestAFloorAndAPolicyOutlastTheStateDirectory(t *testing.T) {
+	trust := approval.Memory{Roots: ledgerlock.Hash{1}, Rule: approval.Rule{Policy: 2, Need: 1, Keys: "a"}, Floor: approval.Rank{Policy: 2, Date: 7}}
+	for _, versions := range [][]string{nil, {"good"}} {
+		atSite(t, 0, func(s *site) {
+			s.run(time.Second)
+			s.apply(versions...)
+			r := s.agent.state.record
+			r.Trust = trust
+			s.byHand(s.agent.records.save(saveRecord{record: r, isCurrent: true}, nil).err)
+			for _, lose := range []func() error{
+				func() error { return nil },
+				func() error { return os.RemoveAll(s.root + "/state") },
+				func() error { return os.WriteFile(s.agent.records.file(), []byte("damaged"), 0o600) },
+				func() error { return os.RemoveAll(s.agent.target.folder()) },
+				func() error { return os.RemoveAll(s.root + "/state") },
+			} {
+				s.byHand(lose())
+				s.run(time.Minute) // This agent has no roots, and forgets nothing for that.
+				s.expect("what it remembers", s.agent.state.Trust, trust)
+			}
+		})
+	}
+}
+
+func TestAMirrorThatIsRemovedIsWrittenAgain(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.after(10*time.Second, s.loseMirror)
+		s.apply("good")
+		s.expect("the mirror's version", int(s.agent.target.loadMirror().Version), 1)
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnAgentWithdrawsItsHoldBeforeItTakesAChangeThatCutsItOff(t *testing.T) {
-	for _, running := range []bool{false, true} {
+	for running, hooks := range map[bool]string{false: "good, cuts", true: "cuts"} { // A new process has yet to hear of the head.
 		atSite(t, 0, func(s *site) {
 			s.apply("good")
 			s.byHand(Hold(s.path()))
@@ -24,7 +24,7 @@ func TestAnAgentWithdrawsItsHoldBeforeItTakesAChangeThatCutsItOff(t *testing.T) 
 				release()
 			}
 			s.run(time.Minute)
-			s.ends("cuts", "cuts", "2 confirming")
+			s.ends("cuts", hooks, "2 confirming")
 		})
 	}
 }

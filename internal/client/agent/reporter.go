@@ -36,6 +36,8 @@ type reporter struct {
 	// standing is what the agent last said of itself, or nil. While owesStanding is set, the report may give another.
 	standing     *fleet.Standing
 	owesStanding bool
+	// head is the object's, as the follower last found it. It is nil until then.
+	head atomic.Pointer[ledgerlock.Head]
 }
 
 // news is what one commit adds to the report.
@@ -72,6 +74,17 @@ func (r *reporter) tell(standing fleet.Standing, outcomes ...fleet.Outcome) {
 	}
 	for _, o := range outcomes {
 		r.owe(o)
+	}
+}
+
+// noteHead comes before the machine hears of that head. One that is no later than the last may show that a scheduled version is lost.
+func (r *reporter) noteHead(head ledgerlock.Head) {
+	last := r.head.Swap(&head)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.standing != nil && (last == nil || *last != head && last.Version >= head.Version) {
+		r.standing, r.owesStanding = new(*r.standing), true
+		r.notify()
 	}
 }
 
@@ -318,7 +331,16 @@ func (r *reporter) extendLast(n news) ([]byte, error) {
 // extend returns a report's contents with more outcomes, or errNoNews.
 func (r *reporter) extend(contents []byte, n news) (_ []byte, err error) {
 	err = errNoNews
+	head := r.head.Load()
+	if head != nil {
+		if next := fleet.Unschedule(contents, r.Object, *head); next != nil {
+			contents, err = next, nil
+		}
+	}
 	for _, o := range n.outcomes {
+		if head != nil && o.IsUnscheduledBy(*head) {
+			continue
+		}
 		o.NamesWatches = true
 		if next := fleet.AddToReport(contents, r.Object, o); next != nil {
 			contents, err = next, nil

@@ -32,6 +32,60 @@ type bounds struct {
 	confirms             bool
 	isDir                bool
 	roots, liesInFetches bool
+	// adopts means that the file has the first version's contents before the agent starts.
+	adopts bool
+	// gains has the flags that the agent lacks at first, and drops has those that it may lose. They change at a restart.
+	gains, drops flags
+}
+
+type flags struct{ when, confirm, trust bool }
+
+// aspects are the faults, the flags and the kinds of start that a search may have.
+var aspects = []struct {
+	name string
+	add  func(*bounds)
+}{
+	{"a crash", func(b *bounds) { b.crashes++ }},
+	{"an edit", func(b *bounds) { b.edits = 1 }},
+	{"a hold", func(b *bounds) { b.holds = 1 }},
+	{"an outage", func(b *bounds) { b.outages = 1 }},
+	{"a full disk", func(b *bounds) { b.fullDisks = 1 }},
+	{"a loss", func(b *bounds) { b.losses = 1 }},
+	{"an old record", func(b *bounds) { b.restores, b.crashes = 1, max(b.crashes, 1) }},
+	{"a retry", func(b *bounds) { b.retries = 1 }},
+	{"a check", func(b *bounds) { b.kinds = append(b.kinds, invalid) }},
+	{"a window", func(b *bounds) { b.closings, b.kinds = 1, append(b.kinds, reverted) }},
+	{"a test of the link", func(b *bounds) { b.confirms, b.kinds = true, append(b.kinds, cutting) }},
+	{"approvals", func(b *bounds) { b.roots, b.kinds = true, append(b.kinds, forged, final) }},
+	{"a directory", func(b *bounds) { b.isDir = true }},
+	{"the factory's file", func(b *bounds) { b.applied = 0 }},
+	{"no file", func(b *bounds) { b.applied, b.noFile = 0, true }},
+	{"an adopted file", func(b *bounds) { b.applied, b.adopts = 0, true }},
+	{"a new window", func(b *bounds) { b.closings, b.gains.when = 1, true }},
+	{"a new test of the link", func(b *bounds) { b.confirms, b.gains.confirm = true, true }},
+	{"a dropped test of the link", func(b *bounds) { b.confirms, b.drops.confirm = true, true }},
+	{"new roots", func(b *bounds) { b.roots, b.gains.trust = true, true }},
+	{"dropped roots", func(b *bounds) { b.roots, b.drops.trust = true, true }},
+}
+
+func TestNoPairOfFaultsAndFlagsBreaksTheAgentsRules(t *testing.T) {
+	var all []bounds
+	for i, first := range aspects {
+		for _, second := range aspects[i+1:] {
+			b := bounds{name: first.name + " and " + second.name, faults: faults{commits: 1}, kinds: []kind{fine, failing}, applied: 2}
+			first.add(&b)
+			second.add(&b)
+			if b.gains != (flags{}) || b.drops != (flags{}) {
+				b.newFlags, b.crashes = 1, max(b.crashes, 1)
+			}
+			// An agent is defenceless against these while it lacks the flag.
+			b.kinds = slices.DeleteFunc(b.kinds, func(k kind) bool {
+				return k == cutting && (b.gains.confirm || b.drops.confirm) || k == forged && (b.gains.trust || b.drops.trust)
+			})
+			all = append(all, b)
+		}
+	}
+	searchWithin(t, all)
 }
 
 func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
@@ -65,6 +119,9 @@ func TestNoLiarGetsPastTheApprovers(t *testing.T) {
 		{name: "a final change and a loss", faults: faults{commits: 2, losses: 1}, kinds: []kind{final, failing, replayFirst}, applied: 1, roots: true},
 		{name: "approvals and the link", faults: faults{commits: 2}, kinds: []kind{final, cutting, forged, honestUndo}, applied: 1, roots: true, confirms: true},
 		{name: "approvals and holds", faults: faults{commits: 1, holds: 1, edits: 1}, kinds: []kind{forged, sameAgain}, applied: 1, roots: true},
+		{name: "roots that come late", faults: faults{commits: 2, crashes: 1, newFlags: 1}, kinds: []kind{final, replayFirst}, applied: 1, roots: true, gains: flags{trust: true}},
+		{name: "a policy before the roots", faults: faults{commits: 2, crashes: 1, newFlags: 1}, kinds: []kind{stolen, newPolicy}, applied: 1, roots: true, gains: flags{trust: true}},
+		{name: "a final change and an old record", faults: faults{commits: 2, crashes: 1, restores: 1}, kinds: []kind{final, replayFirst}, applied: 1, roots: true},
 		{name: "false fetches", faults: faults{commits: 1, crashes: 1, edits: 1, restores: 1}, kinds: []kind{forged, failing}, applied: 2, roots: true, liesInFetches: true},
 	})
 }
@@ -74,6 +131,9 @@ func TestNoChangeSkipsItsWindow(t *testing.T) {
 		{name: "windows", faults: faults{commits: 2, closings: 2}, kinds: []kind{fine, invalid, failing, reverted}, applied: 1},
 		{name: "windows and reverts", faults: faults{commits: 2, crashes: 1, closings: 1}, kinds: []kind{fine, reverted}, applied: 2},
 		{name: "windows and the link", faults: faults{commits: 1, crashes: 1, outages: 1, closings: 1}, kinds: []kind{fine, cutting}, applied: 1, confirms: true},
+		{name: "windows and outages", faults: faults{commits: 2, outages: 1, closings: 1}, kinds: []kind{fine, reverted}, applied: 1},
+		{name: "a window after a revert", faults: faults{commits: 2, crashes: 1, closings: 1, newFlags: 1}, kinds: []kind{honestUndo}, applied: 2, roots: true, gains: flags{when: true}},
+		{name: "a policy before a first window", faults: faults{commits: 2, crashes: 1, closings: 1}, kinds: []kind{stolen, newPolicy}, roots: true},
 		{name: "windows and holds", faults: faults{commits: 1, holds: 1, edits: 1, closings: 1}, kinds: []kind{fine, failing}, applied: 1},
 		{name: "windows and approvals", faults: faults{commits: 2, closings: 1}, kinds: []kind{stolen, newPolicy, forged, honestUndo}, applied: 2, roots: true},
 	})
@@ -139,16 +199,27 @@ func (s *search) take(w *world, m move) *world {
 	return &next
 }
 
+func (b *bounds) settingsWithout(f flags) settings {
+	s := settings{hooks: true, reporter: true, checks: slices.Contains(b.kinds, invalid), schedules: b.closings > 0 && !f.when}
+	if b.confirms && !f.confirm {
+		s.within = time.Minute
+	}
+	if b.roots && !f.trust {
+		s.roots = ledgerlock.Hash{1}
+	}
+	return s
+}
+
 func (s *search) begin() *world {
-	w := &world{facts: facts{epoch: 1, isDir: s.isDir}}
-	w.agent.settings = settings{hooks: true, reporter: true, checks: slices.Contains(s.kinds, invalid), schedules: s.closings > 0}
-	if s.confirms {
-		w.agent.within = time.Minute
-	}
+	w := &world{facts: facts{epoch: 1, isDir: s.isDir, hasEdits: s.edits > 0}}
+	w.agent.settings = s.settingsWithout(s.gains)
 	if s.roots {
-		w.agent.roots, w.policy, w.liesInFetches = ledgerlock.Hash{1}, 1, s.liesInFetches
+		w.policy, w.liesInFetches = 1, s.liesInFetches
 	}
-	if !s.noFile {
+	if s.adopts && !s.noFile {
+		w.commit(fine)
+		w.file, w.loaded, w.adopted = w.head().Contents, w.head().Contents, true
+	} else if !s.noFile {
 		w.file, w.loaded = factorySum, factorySum
 	}
 	w.start()
@@ -242,11 +313,13 @@ func (s *search) isAtRest(w *world) bool {
 	case w.file == head.Contents && w.written.Head == head.Head && is(w.file, fine):
 		return w.hooked && reported == fleet.Applied && len(w.copies) == 0 || w.epoch > 1 && w.hooked && reported == fleet.Applied
 	case !w.file.IsZero() && !is(w.file, fine):
-		// An old record, or a liar, may leave nothing to go back to.
-		return (w.forgot || w.agent.hasRoots() && (w.epoch > 1 || w.liesInFetches)) && (reported == fleet.Failed && w.written.Head == head.Head || w.keepsLost)
+		// An old record, a liar, or a first version with no file before it that is known not to be lost, may leave nothing to go back to.
+		hadNoFile := w.applied.Version == 0 && (s.noFile || s.edits > 0 || w.epoch > 1)
+		return (hadNoFile || w.forgot || w.agent.hasRoots() && (w.epoch > 1 || w.liesInFetches)) && (reported == fleet.Failed && w.written.Head == head.Head || w.keepsLost)
 	case w.closed && (reported == fleet.Scheduled || w.rolledBack[indexOf(head.version)] == stepConfirm): // The file is kept meanwhile, and a revert does not wait.
-		isRevert := head.Contents == w.passed[0] || head.Contents == w.passed[1] && indexOf(w.applied) <= s.applied
-		return w.hooked && w.file == w.writtenSum && !isRevert
+		isRevert := head.Contents == w.passed[0] || head.Contents == w.passed[1] && indexOf(w.applied) <= s.applied && !w.forgot
+		isKept := w.hooked && w.file == w.writtenSum || w.written.Version == 0 || w.forgot
+		return isKept && !isRevert && w.file != head.Contents
 	case w.keepsLost && head.Epoch < w.epoch:
 		return true
 	}
@@ -282,7 +355,7 @@ func agentsMoves(w *world) (moves []move) {
 	add(hasLooked && w.agent.asked[forOthers].kind > calledOff, "answer", func(w *world) { w.answer(forOthers, false) })
 	add(hasLooked && w.agent.asked[forTrial].kind > calledOff, "end the test", func(w *world) { w.answer(forTrial, false) })
 	for t, isRunning := range w.agent.running {
-		add(isRunning, timerNames[t], func(w *world) { w.tell(timerEnded(t)) })
+		add(isRunning, timerNames[t], func(w *world) { w.noteWait(); w.tell(timerEnded(t)) })
 	}
 	return moves
 }
@@ -325,23 +398,25 @@ func (s *search) moves(w *world) []move {
 			w.heldCopy = w.file
 		}
 	})
-	add(w.held && (!w.isUp || w.agent.keeper.held), "release", func(w *world) { w.held = false })
+	add(w.held && (!w.isUp || w.agent.keeper.held), "release", func(w *world) { w.noteWait(); w.held = false })
 	add(w.left.outages > 0 && !w.outage && w.pending == nil, "begin an outage", func(w *world) { w.left.outages--; w.outage = true })
 	add(w.outage && w.pending == nil, "end the outage", func(w *world) { w.outage = false })
 	add(w.left.fullDisks > 0 && !w.isFull && w.pending != nil, "fill the disk", func(w *world) { w.left.fullDisks--; w.isFull = true })
 	add(w.isFull && w.pending != nil, "make room", func(w *world) { w.isFull = false })
-	add(w.left.losses > 0 && w.pending == nil, "lose all but one version", func(w *world) {
+	add(w.left.losses > 0 && w.length > 0 && w.pending == nil, "lose all but one version", func(w *world) {
 		w.left.losses--
-		w.epoch, w.length = w.epoch+1, 1
+		w.epoch, w.length, w.awaited = w.epoch+1, 1, 0
 		clear(w.chain[1:])
 	})
 	add(w.left.closings > 0 && !w.closed && w.pending == nil, "close the window", func(w *world) { w.left.closings--; w.closed = true })
 	add(w.closed && w.pending == nil, "open the window", func(w *world) { w.closed = false })
 	add(w.left.retries > 0 && w.pending == nil, "retry", func(w *world) { w.left.retries--; w.retry = true })
-	for name, old := range []record{{}, s.oldRecord} {
-		add(w.left.restores > 0 && !w.isUp && !w.hasMirror, fmt.Sprint("restore the record of version ", name), func(w *world) {
+	add(w.left.newFlags > 0 && !w.isUp, "change the flags", func(w *world) { w.left.newFlags--; w.agent.settings = s.settingsWithout(s.drops) })
+	add(w.left.restores > 0 && !w.isUp && w.hasMirror, "lose the state directory", func(w *world) { w.left.restores--; w.stored.Done = false })
+	for name, old := range []record{{}, s.oldRecord} { // Release 0.6 kept a mirror only beside copies.
+		add(w.left.restores > 0 && !w.isUp && len(w.copies) == 0, fmt.Sprint("restore the record of version ", name, ", with no mirror"), func(w *world) {
 			w.left.restores--
-			w.stored, w.forgot = old, true
+			w.stored, w.hasMirror, w.forgot = old, false, true
 		})
 	}
 	return moves

@@ -14,7 +14,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
-	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 var firstSeed, seeds = flag.Uint64("first", 1, "the first seed of the random lives"), flag.Uint64("seeds", 150, "how many random lives to run")
@@ -202,6 +201,5 @@ func (l *life) settle() {
 	l.offer("last")
 	l.run(time.Minute)
 	l.require(l.file() == "last" && l.reported() == fmt.Sprint(len(l.chain), " applied"), "the next version is applied")
-	left := must.Get(os.ReadDir(l.root + "/etc"))
-	l.require(len(left) == 1, fmt.Sprint("nothing is left beside the file: ", left))
+	l.require(l.litter() == "", "only the mirror is left beside the file: "+l.litter())
 }

@@ -142,6 +142,18 @@ func (s *site) snapshot(folder string) (restore func()) {
 	return func() { s.byHand(errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(saved)))) }
 }
 
+// loseMirror leaves the disk as release 0.6 did between trials.
+func (s *site) loseMirror() { s.byHand(os.RemoveAll(s.agent.target.folder())) }
+
+// litter lists what lies beside the file, and in the recovery folder, but for the mirror.
+func (s *site) litter() string {
+	folder := s.agent.target.folder()
+	all := slices.Concat(must.Get(filepath.Glob(s.root+"/etc/*")), must.Get(filepath.Glob(folder+"/*")))
+	return strings.Join(slices.DeleteFunc(all, func(path string) bool {
+		return path == s.path() || path == folder || path == s.agent.target.mirrorFile()
+	}), ", ")
+}
+
 func (s *site) note(format string, args ...any) {
 	s.disk.catchUp()
 	s.log = append(s.log, fmt.Sprintf(format, args...))
@@ -378,6 +390,7 @@ func (s *site) exchange() {
 		case <-s.newest:
 		default:
 		}
+		s.agent.reporter.noteHead(head.Head)
 		head.withdrawals, s.had, s.offered = s.withdrawals, head.version, true
 		s.newest <- head
 	}
@@ -439,6 +452,11 @@ func (s *site) connect(ctx context.Context) (head ledgerlock.Head, err error) {
 	if err = s.ask(ctx, func() { head, fails = s.chain[len(s.chain)-1].Head, s.dialsFail }); fails {
 		return ledgerlock.Head{}, errors.New("connection refused")
 	}
+	return head, err
+}
+
+func (s *site) readHead(ctx context.Context) (head ledgerlock.Head, err error) {
+	err = s.ask(ctx, func() { head = s.chain[len(s.chain)-1].Head })
 	return head, err
 }
 

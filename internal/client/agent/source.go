@@ -20,6 +20,8 @@ type source interface {
 	lastLoss() uint32
 	// connect reads the head on a connection that it opens for just that.
 	connect(ctx context.Context) (ledgerlock.Head, error)
+	// readHead reads the head on the connection that is open, if one is.
+	readHead(ctx context.Context) (ledgerlock.Head, error)
 	// has reports whether a version is in the object's chain. It fails with errCannotTell if that part of the history is gone.
 	has(ctx context.Context, head ledgerlock.Head) (bool, error)
 	// fetch tries until it has a version, or the cluster has said that it has no such contents.
@@ -40,6 +42,10 @@ func (f *follower) connect(ctx context.Context) (ledgerlock.Head, error) {
 	}
 	defer client.Close()
 	return client.Head(ctx, f.Object)
+}
+
+func (f *follower) readHead(ctx context.Context) (ledgerlock.Head, error) {
+	return f.client.Load().Head(ctx, f.Object)
 }
 
 func (f *follower) has(ctx context.Context, head ledgerlock.Head) (bool, error) {
@@ -85,13 +91,15 @@ func findOut(ctx context.Context, s source, reporter *reporter, q question) (r r
 		r.err = reach(ctx, s, q)
 	case askConnect:
 		r.head, r.err = s.connect(ctx)
+	case askHead:
+		r.head, r.err = s.readHead(ctx)
 	case askToClear, askAboutDoubt, askBeforeGoingBack:
 		r.yes, r.err = s.has(ctx, q.about)
 	case askToRelease, askToAnnounce:
 		r.err = reporter.flush(ctx)
-	case askContents:
+	case askContents, askApproval:
 		if o, err := s.fetch(ctx, q.about.Version); err == nil && o.Head == q.about && o.terms.unfit == "" {
-			r.found.version, r.contents = o.version, o.contents
+			r.found.version, r.contents, r.grant = o.version, o.contents, o.terms.grant
 		} else {
 			r.err = ctx.Err()
 		}

@@ -55,7 +55,7 @@ func TestEveryKindOfDriftIsRepairedAndReported(t *testing.T) {
 			s.run(3 * time.Second) // A restart does not withdraw the news.
 			s.ends("good", "good, good", "1 applied")
 			s.expect("the report has "+says+" in "+s.outcome.Repaired, strings.Contains(s.outcome.Repaired, says), true)
-			s.expect("what lies beside it", len(must.Get(os.ReadDir(s.root+"/etc"))), 1)
+			s.expect("what lies beside it", s.litter(), "")
 		})
 	}
 }
@@ -128,7 +128,7 @@ func TestTheCheckSeesTheNewDirectoryInPlaceAndCannotChangeTheRealOne(t *testing.
 		must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
 	}
 	must.Equal(t, string(must.Get(readTree(d.File))), string(bundleOf("old")))
-	must.Equal(t, len(must.Get(os.ReadDir(filepath.Dir(d.File)))), 1)
+	must.Equal(t, len(must.Get(os.ReadDir(filepath.Dir(d.File)))), 2) // The other is the recovery folder.
 }
 
 func TestADirectoryWithAMountInItIsNotReplaced(t *testing.T) {

@@ -167,15 +167,20 @@ func (m *machine) failLink(err error) {
 // canGoBack reports whether there is a trial that may have something to go back to.
 func (s *state) canGoBack() bool {
 	e := s.trial()
-	return e != nil && (s.lastGood() != nil || e.Within > 0 && s.lastPassed() != nil)
+	return e != nil && (s.isWayBack(s.lastGood()) || e.Within > 0 && s.isWayBack(s.lastPassed()))
+}
+
+// isWayBack is false for nil, and for what the agent found in the file if the trial has those very contents.
+func (s *state) isWayBack(e *entry) bool {
+	return e != nil && (e.Version > 0 || e.Contents != s.trial().Contents)
 }
 
 // fallback returns what a failed trial can go back to now, or nil. That is the last good version. Only an appliance that
 // is cut off takes one that the cluster may have lost, since it could otherwise never get another.
 func (s *state) fallback(cutOff bool) *entry {
-	if e := s.lastGood(); s.has(e) && (cutOff || !e.Doubted) {
+	if e := s.lastGood(); s.isWayBack(e) && s.has(e) && (cutOff || !e.Doubted) {
 		return e
-	} else if e := s.lastPassed(); s.has(e) && cutOff {
+	} else if e := s.lastPassed(); s.isWayBack(e) && s.has(e) && cutOff {
 		return e
 	}
 	return nil

@@ -287,6 +287,7 @@ func TestARecordFromAnEarlierTrialDoesNotUndoLaterVersions(t *testing.T) {
 		restore := s.snapshot("state")
 		s.apply("three", "four")
 		restore()
+		s.loseMirror()
 		s.hooks = nil
 		s.apply("fails")
 		s.ends("four", "fails, fails, fails, four", "5 failed hook, back to 0")
@@ -380,5 +381,49 @@ func TestAStateDirectoryThatIsRemovedDuringACutIsWrittenAgain(t *testing.T) {
 		s.confirmWithin = within
 		s.run(time.Minute)
 		s.ends("good", "good, cuts, good", "2 failed confirm, back to 1")
+	})
+}
+
+func TestAnAdoptedFileIsTheWayBackFromALaterVersion(t *testing.T) {
+	atSite(t, time.Minute, func(s *site) {
+		s.edit("working")
+		s.commit("working")
+		s.run(10 * time.Second)
+		s.apply("fails")
+		s.ends("working", "working, fails, fails, fails, working", "2 failed hook, back to 0")
+	})
+}
+
+func TestAFileThatCouldNotBePutBackIsNotReplaced(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		large := strings.Repeat("x", ledgerlock.MaxContents+1)
+		s.edit(large)
+		s.apply("fails")
+		s.expect("the file is kept", s.file() == large, true)
+		s.expect("the report", s.reported(), "1 failed write")
+	})
+}
+
+func TestTheHookRunsAfterEveryHold(t *testing.T) {
+	for _, whileRunning := range []bool{true, false} {
+		atSite(t, 0, func(s *site) {
+			s.apply("good")
+			s.byHand(Hold(s.path()))
+			if whileRunning {
+				s.run(5 * time.Second)
+			}
+			s.release()
+			s.run(time.Minute)
+			s.ends("good", "good, good", "1 applied")
+		})
+	}
+}
+
+func TestAFileThatIsLostWhileItsObjectIsDeletedIsPutBack(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good", noFile)
+		s.byHand(os.Remove(s.path()))
+		s.run(time.Minute)
+		s.ends("good", "good, good", "1 applied")
 	})
 }

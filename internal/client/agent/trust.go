@@ -1,6 +1,9 @@
 package agent
 
-import "github.com/ledgerlock/ledgerlock/internal/client/approval"
+import (
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
+)
 
 // An agent with roots believes nothing that the cluster says about contents. New contents reach the file only as a candidate,
 // which never has its turn while refusal objects. Any other write is of contents whose SHA-256 the record has from an earlier
@@ -18,28 +21,57 @@ func (s *state) refusal(t terms) (step, why string) {
 	return "", ""
 }
 
-// resumeTrust starts afresh if the roots have changed, since their policies are numbered afresh.
+// resumeTrust starts afresh if the roots have changed, since their policies are numbered afresh. A start without roots forgets nothing.
 func (m *machine) resumeTrust() {
-	if m.Trust.Roots == m.roots {
+	if !m.hasRoots() || m.Trust.Roots == m.roots {
 		return
 	}
 	m.Trust = approval.Memory{Roots: m.roots}
 	m.Next.Rank, m.Next.Final = approval.Rank{}, false
 	for i := range m.Versions {
-		m.Versions[i].Rank, m.Versions[i].Final = approval.Rank{}, false
+		e := &m.Versions[i]
+		e.Rank, e.Final, e.Unapproved = approval.Rank{}, false, false
 	}
 }
 
-// raiseFloor is for a trial that is about to pass. It forgets the good versions below the floor, since a server that
+// toReview returns a version that the appliance runs, or would go back to, and whose approval these roots have yet to read.
+// It may have a newer policy, or be final, so no candidate has its turn until this is nil.
+func (s *state) toReview() *entry {
+	for _, e := range []*entry{s.lastPassed(), s.trial()} {
+		if s.hasRoots() && e != nil && e.Version > 0 && e.Rank == (approval.Rank{}) && !e.Unapproved {
+			return e
+		}
+	}
+	return nil
+}
+
+// reviewed takes note of such a version's approval. The grant is zero if the version is gone.
+func (m *machine) reviewed(about ledgerlock.Head, g approval.Grant) {
+	m.Trust = m.Trust.Seeing(g.Rule)
+	e := m.find(about.Hash)
+	if g.Payload != e.Contents || m.Trust.Refusal(g) != "" {
+		e.Unapproved = true
+		return
+	}
+	e.Rank, e.Final = g.Rank, g.Final
+	if e.Status != onTrial {
+		m.raiseFloor(*e)
+	}
+}
+
+// raiseFloor is for a version that passes. It forgets the other good versions below the floor, since a server that
 // claims a loss, and then cuts the link, could otherwise make the agent go back to one.
-func (r *record) raiseFloor() {
+func (r *record) raiseFloor(passed entry) {
+	if passed.Rank == (approval.Rank{}) {
+		return
+	}
 	var replaced approval.Rank
-	if e := r.lastPassed(); e != nil {
+	if e := r.lastPassed(); e != nil && e.Hash != passed.Hash {
 		replaced = e.Rank
 	}
-	r.Trust = r.Trust.Passing(r.trial().Rank, r.trial().Contents, r.trial().Final, replaced)
+	r.Trust = r.Trust.Passing(passed.Rank, passed.Contents, passed.Final, replaced)
 	r.remove(func(e entry) bool {
-		return (e.Status == good || e.Status == lost) && r.Trust.IsBarred(e.Rank, e.Contents)
+		return (e.Status == good || e.Status == lost) && e.Hash != passed.Hash && r.Trust.IsBarred(e.Rank, e.Contents)
 	})
 }
 

@@ -57,11 +57,15 @@ type entry struct {
 	// Within was ConfirmWithin when the version's trial began. It is 0 once the version is good.
 	Within  time.Duration `json:"confirm_within_ns,omitzero"`
 	Setback setback       `json:"setback,omitzero"`
-	// Reverts means that it put back the contents from before a change. Only an agent with --when sets it.
+	// Replaced is the SHA-256 of what the appliance ran before it changed to these contents. It is zero if that is unknown.
+	Replaced ledgerlock.Hash `json:"replaced_sha256,omitzero"`
+	// Reverts means that this change put back the contents from before the one before.
 	Reverts bool `json:"reverts,omitzero"`
 	// Rank and Final are those of its approval, if the agent has roots.
 	Rank  approval.Rank `json:"rank,omitzero"`
 	Final bool          `json:"final,omitzero"`
+	// Unapproved means that it came before the roots did, and has no approval that counts.
+	Unapproved bool `json:"unapproved,omitzero"`
 }
 
 // setback tells why the agent has gone back from a version. It stays during the version's further trials.
@@ -110,7 +114,7 @@ type record struct {
 	Waits int `json:"waits,omitzero"`
 	// Epoch is the newest that the agent has heard of. A newer one means that there may have been a loss.
 	Epoch uint32 `json:"newest_epoch,omitzero"`
-	// Trust is zero if the agent has no roots.
+	// Trust is zero if the agent has never had roots.
 	Trust approval.Memory `json:"trust,omitzero"`
 }
 
@@ -182,7 +186,7 @@ func (r *record) dropNext() {
 
 // pass makes the version on trial the last good one.
 func (r *record) pass() {
-	r.raiseFloor()
+	r.raiseFloor(*r.trial())
 	e := r.trial()
 	e.Status, e.Within, e.Setback = good, 0, setback{}
 	passed := e.version

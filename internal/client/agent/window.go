@@ -3,7 +3,6 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -14,6 +13,13 @@ import (
 
 // maxWindowPause is the longest time between two runs of the command.
 const maxWindowPause = 10 * time.Second
+
+// awaitsWindow reports whether the candidate needs --when to say now. Contents that the agent has found in the file are no change.
+func (s *state) awaitsWindow() bool {
+	c := &s.admission.candidate
+	isInFile := s.keeper.edited && s.keeper.file == c.Contents
+	return s.schedules && !c.inWindow && !isInFile && !s.undoesLastChange(c.Contents)
+}
 
 func (s *state) whenIsDue() bool {
 	return s.admission.candidate.stage == scheduling && s.mayAct() && !s.runsCommand()
@@ -38,6 +44,7 @@ func (e whenEnded) happen(m *machine) {
 			m.note("%s is scheduled: it waits for its window", c.name())
 		}
 		c.delayed, c.failedStep, c.failure = true, "", ""
+		m.admission.skipped = 0
 		m.setTimer(windowPause, doubled(firstPause, m.failures[windowPause], maxWindowPause))
 		m.failures[windowPause]++
 	case e.err != nil:
@@ -45,7 +52,7 @@ func (e whenEnded) happen(m *machine) {
 	case c.delayed && m.checks: // The appliance may have changed since the check.
 		c.delayed, c.checked, c.stage = false, false, checking
 	default:
-		c.delayed, c.stage, c.failedStep, c.failure = false, connecting, "", ""
+		c.delayed, c.inWindow, c.failedStep, c.failure = false, true, "", ""
 	}
 }
 
@@ -53,18 +60,21 @@ func (e whenEnded) happen(m *machine) {
 // A change that was itself such a revert does not count, so a fix that is rolled out a second time waits.
 func (r *record) undoesLastChange(sum ledgerlock.Hash) bool {
 	last := r.lastPassed()
-	if last == nil || last.Contents == sum {
-		return last != nil
-	}
-	for _, e := range slices.Backward(r.Versions) {
-		if e.Status != rejected && e.Contents != last.Contents {
-			return e.Status != onTrial && e.Contents == sum && !last.Reverts
-		}
-	}
-	return false
+	return last != nil && (last.Contents == sum || last.Replaced == sum && !last.Reverts)
 }
 
-// isRevert is the fact that a new entry records.
-func (s *state) isRevert(sum ledgerlock.Hash) bool {
-	return s.schedules && s.undoesLastChange(sum) && (s.lastPassed().Contents != sum || s.lastPassed().Reverts)
+// changeTo returns the facts that a new entry with some contents records, whether or not the agent has --when.
+func (r *record) changeTo(sum ledgerlock.Hash) (replaced ledgerlock.Hash, reverts bool) {
+	switch last, trial := r.lastPassed(), r.trial(); {
+	case last == nil:
+		return ledgerlock.Hash{}, false
+	case last.Contents != sum:
+		return last.Contents, r.undoesLastChange(sum)
+	case trial == nil:
+		return last.Replaced, last.Reverts
+	case trial.Contents == sum:
+		return trial.Replaced, trial.Reverts
+	default:
+		return trial.Contents, true
+	}
 }

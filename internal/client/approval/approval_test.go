@@ -270,3 +270,29 @@ func TestTheSignedTextsNeverChange(t *testing.T) {
 	must.Equal(t, refusalOf(Memory{}, "fleet/1", must.Get(os.ReadFile("testdata/format-1"))), "")
 	must.Equal(t, string(c.contents()), string(must.Get(os.ReadFile("testdata/format-1"))))
 }
+
+func grantUnder(policy Signed, signers string) Grant {
+	c := sound
+	c.policy, c.carried, c.signers = policy, policy, signers
+	return grantOf("fleet/1", c.contents())
+}
+
+func TestASecondPolicyWithTheSameNumberIsRefused(t *testing.T) {
+	own, second := grantUnder(first, "ann bob"), grantUnder(policyOf(1, "bob cy"), "bob cy")
+	m := Memory{}.Seeing(own.Rule).Seeing(second.Rule)
+	must.Equal(t, strings.Contains(m.Refusal(second), "with a higher number"), true)
+	must.Equal(t, m.Refusal(own), "")
+}
+
+func TestAnotherTeamsPolicyShutsNobodyOut(t *testing.T) {
+	shops := signed(must.Get(NewPolicy(roots, 2, []byte("prefix shops/\nneed 2\n"+pubs("ann bob")))).Text(), PolicyNamespace, "r1 r3")
+	own, other := grantUnder(first, "ann bob"), grantUnder(shops, "ann bob")
+	m := Memory{}.Seeing(own.Rule).Seeing(other.Rule)
+	must.Equal(t, m.Refusal(other), "policy 2 names no approvers for the object")
+	must.Equal(t, m.Refusal(own), "")
+
+	lockedBy06 := Memory{Rule: other.Rule, Highest: own.Rank}
+	must.Equal(t, lockedBy06.Seeing(own.Rule).Refusal(own), "")
+	lockedBy06.Highest.Policy++
+	must.Equal(t, lockedBy06.Seeing(own.Rule).Refusal(own) == "", false)
+}

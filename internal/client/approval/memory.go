@@ -15,6 +15,9 @@ type Rule struct {
 	Keys   Keys   `json:"keys"`
 }
 
+// Contradicts reports whether two policies have the same number, and differ about the object. Nothing then tells which is the later.
+func (r Rule) Contradicts(other Rule) bool { return r.Policy == other.Policy && r != other }
+
 // Rank orders approvals. The policy comes first, so a new one outranks whatever date a former approver may have signed.
 type Rank struct {
 	Policy uint64 `json:"policy"`
@@ -45,7 +48,7 @@ type Grant struct {
 // Memory is what an agent remembers of approvals. None of it ever goes down, except with new roots.
 type Memory struct {
 	Roots proof.Hash `json:"roots"`
-	// Rule is that of the highest policy that the agent has seen. It judges every version, so a new policy revokes an approver.
+	// Rule is that of the highest policy with approvers that the agent has seen. It judges every version, so a new policy revokes an approver.
 	Rule Rule `json:"rule,omitzero"`
 	// Highest is the highest rank that has passed its trial here, and Floor is the lowest that may be installed.
 	Highest Rank `json:"highest,omitzero"`
@@ -54,9 +57,10 @@ type Memory struct {
 	Spared proof.Hash `json:"spared,omitzero"`
 }
 
-// Seeing takes note of a policy.
+// Seeing takes note of a policy. One that names no approvers for the object may be another team's, so it replaces none.
+// Release 0.6 took such a policy, which then gives way to any that is as new as what has passed here.
 func (m Memory) Seeing(r Rule) Memory {
-	if r.Policy > m.Rule.Policy {
+	if r.Need > 0 && (r.Policy > m.Rule.Policy || m.Rule.Need == 0 && r.Policy >= m.Highest.Policy) {
 		m.Rule = r
 	}
 	return m
@@ -72,8 +76,12 @@ func (m Memory) Refusal(g Grant) string {
 	switch signed := m.Rule.Keys.Count(g.Signers); {
 	case g.Flaw != "":
 		return g.Flaw
+	case g.Rule.Need == 0 && g.Rule.Policy > m.Rule.Policy:
+		return fmt.Sprintf("policy %d names no approvers for the object", g.Rule.Policy)
 	case m.Rule.Need == 0:
 		return fmt.Sprintf("policy %d names no approvers for the object", m.Rule.Policy)
+	case g.Rule.Contradicts(m.Rule):
+		return fmt.Sprintf("another policy with the number %d has named other approvers: make the new one again, with a higher number", g.Rule.Policy)
 	case signed < m.Rule.Need:
 		return fmt.Sprintf("it has %d of the %d signatures that it needs from the approvers of policy %d", signed, m.Rule.Need, m.Rule.Policy)
 	case m.IsBarred(g.Rank, g.Payload):

@@ -203,6 +203,26 @@ func SetStanding(contents []byte, object string, s Standing) []byte {
 	return encodeReport(object, all)
 }
 
+// IsUnscheduledBy reports whether the outcome is that of a version which waited for its window, and which a head shows to be lost.
+func (o Outcome) IsUnscheduledBy(head proof.Head) bool {
+	return o.Status == Scheduled && o.Version >= head.Version && o.Hash != head.Hash
+}
+
+// Unschedule returns a report's next contents without such outcomes, or nil if it has none. They are empty if it has no others.
+func Unschedule(contents []byte, object string, head proof.Head) []byte {
+	all := ParseReport(contents, object)
+	kept := slices.DeleteFunc(slices.Clone(all), func(o Outcome) bool { return o.IsUnscheduledBy(head) })
+	switch {
+	case len(kept) == len(all):
+		return nil
+	case len(kept) == 0:
+		return []byte{}
+	}
+	stateApplied(kept, LastApplied(all))
+	kept[0].NamesWatches = all[0].NamesWatches
+	return encodeReport(object, kept)
+}
+
 // stateApplied names the last applied version in a report's own outcome, unless the outcomes show it.
 func stateApplied(all []Outcome, applied proof.Version) {
 	if all[0].LastApplied, all[0].NoneApplied = 0, false; LastApplied(all) != applied {
