@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
@@ -268,7 +270,11 @@ func (o *objectChoice) fileOf(object string) (string, int64, error) {
 }
 
 func (o *objectChoice) contentsOf(cmd *cobra.Command) func(object string) ([]byte, error) {
+	checkNoModes := sync.OnceValue(func() error { return envelope.CheckNoModes(o.from) })
 	return func(object string) ([]byte, error) {
+		if err := checkNoModes(); err != nil {
+			return nil, cli.CodeInvalid.Errorf("%w", err)
+		}
 		file, size, err := o.fileOf(object)
 		if err != nil {
 			return nil, err

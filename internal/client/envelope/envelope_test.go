@@ -2,7 +2,9 @@ package envelope
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/x509"
 	"fmt"
 	"io/fs"
 	"os"
@@ -173,4 +175,70 @@ func TestChangesPairsFilesByTheirPaths(t *testing.T) {
 		got = append(got, fmt.Sprint(c.Path, " ", c.Verb(), " ", c.IsSecret()))
 	}
 	must.Equal(t, strings.Join(got, ", "), "a added false, empty removed false, run changed false, tls/é*.key changed true, z added true")
+}
+
+func TestEveryKindOfPrivateKeyNeedsAMode(t *testing.T) {
+	_, key, err := ed25519.GenerateKey(nil)
+	must.Do(err)
+	armored := func(label string) string { return "# a comment\n-----BEGIN " + label + "-----\nAAAA\n" }
+	for _, text := range []string{
+		armored("NEBULA X25519 PRIVATE KEY"), armored("TSS2 PRIVATE KEY"), armored("PGP PRIVATE KEY BLOCK"), armored("OpenVPN Static key V1"),
+		armored("PUBLIC KEY") + armored("SM2 PRIVATE KEY"), "---- BEGIN SSH2 ENCRYPTED PRIVATE KEY ----", `{"private_key": "-----BEGIN PRIVATE KEY-----\nAAAA"}`,
+		"\xff\xfe" + strings.Join(strings.Split(armored("RSA PRIVATE KEY"), ""), "\x00") + "\x00",
+		"PuTTY-User-Key-File-3: ssh-ed25519\r\n", "AGE-SECRET-KEY-1QQQQ", "[Interface]\nPrivateKey = " + strings.Repeat("A", 43) + "=\n",
+		"Private-key-format: v1.3\n", "untrusted comment: minisign encrypted secret key\n", `{"kty": "OKP", "d": "AAAA"}`, "    client-key-data: LS0t\n",
+		string(must.Get(x509.MarshalPKCS8PrivateKey(key))), "\x30\x82\x01\x00" + "\x06\x0b\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01\x02",
+	} {
+		_, err := Pack(tree(t, 0o022, map[string]string{"k": text}))
+		must.Fail(t, err, "holds a private key")
+	}
+	for _, text := range []string{
+		armored("CERTIFICATE"), armored("RSA PUBLIC KEY"), armored("PGP PUBLIC KEY BLOCK"), "PrivateKey = /etc/key\n", `{"kty": "OKP", "x": "AAAA"}`,
+		"# put the PRIVATE KEY in tls/\n", string(must.Get(x509.MarshalPKIXPublicKey(key.Public()))),
+	} {
+		must.Get(Pack(tree(t, 0o022, map[string]string{"k": text})))
+	}
+}
+
+func TestWhatIsClosedByAnythingButAUmaskNeedsAMode(t *testing.T) {
+	for _, c := range []struct {
+		umask fs.FileMode
+		modes map[string]fs.FileMode
+	}{
+		{0o022, map[string]fs.FileMode{"tls": 0o700}},
+		{0o022, map[string]fs.FileMode{"tls": 0o711}},
+		{0o022, map[string]fs.FileMode{"tls": 0o750, "tls/deep": 0o750, "tls/deep/k": 0o640}},
+		{0o022, map[string]fs.FileMode{".": 0o700, "tls": 0o700, "tls/deep": 0o700, "tls/deep/k": 0o600}},
+		{0o022, map[string]fs.FileMode{"tls/deep/k": 0o604}},
+		{0o027, map[string]fs.FileMode{"tls/deep/k": 0o600}},
+	} {
+		dir := tree(t, c.umask, map[string]string{"main": "", "tls/deep/k": ""})
+		for name, mode := range c.modes {
+			must.Do(os.Chmod(filepath.Join(dir, name), mode))
+		}
+		_, err := Pack(dir)
+		must.Fail(t, err, `"tls/deep/k" is closed to other users`)
+		must.Do(os.WriteFile(filepath.Join(dir, ModesFile), []byte("secret k"), 0o600))
+		must.Get(Pack(dir))
+	}
+	dir := tree(t, 0o022, map[string]string{"main": "", "sub/a": ""})
+	must.Do(os.Chmod(dir, 0o700)) // This is a checkout in a temporary directory.
+	must.Get(Pack(dir))
+}
+
+func TestARuleThatWouldNotBeFollowedIsAnError(t *testing.T) {
+	for _, pattern := range []string{"**/*.env", "a/**", "[!b]/*.env", "[[:alpha:]]/*.env", "!b"} {
+		_, err := Pack(tree(t, 0o022, map[string]string{"a/x.env": "", "!b": "", "x.env": "", ModesFile: "secret " + pattern}))
+		must.Fail(t, err, "not supported")
+	}
+	for _, name := range []string{ModesFile + ".txt", "ledgerlock-modes", ".Ledgerlock_Modes"} {
+		_, err := Pack(tree(t, 0o022, map[string]string{"a": "", name: "secret a"}))
+		must.Fail(t, err, "would not be read")
+	}
+	dir := tree(t, 0o022, map[string]string{"repo/fleet/app/a": "", "repo/" + ModesFile: "secret fleet/*/a"})
+	must.Do(os.Symlink("repo/fleet/app", dir+"/link"))
+	for _, bundle := range []string{"/repo/fleet/app", "/link"} {
+		_, err := Pack(dir + bundle)
+		must.Fail(t, err, "would not be read")
+	}
 }

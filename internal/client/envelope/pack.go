@@ -1,28 +1,21 @@
 package envelope
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
-
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 )
 
 // The same files must give the same bundle on any machine, so packing takes from the disk only what git keeps: names, data,
 // and whether the owner may run a file. Any other mode is a fact that the directory states in its ModesFile.
-
-// ModesFile has lines of a mode, or "secret" for 0600, and a pattern. The last line that fits a file counts. It is not packed.
-const ModesFile = ".ledgerlock-modes"
 
 const plainMode, programMode, secretMode fs.FileMode = 0o644, 0o755, 0o600
 
@@ -34,9 +27,12 @@ func isLitter(name string) bool {
 // Pack returns the bundle of a directory's files.
 func Pack(dir string) ([]byte, error) {
 	p := packer{dir: dir, spellings: map[string]string{}}
-	err := p.readModes()
+	err := cmp.Or(p.readModes(), p.checkAbove())
 	if err == nil {
-		err = p.add("")
+		err = p.add("", everyone)
+	}
+	if err == nil {
+		err = p.checkReaders()
 	}
 	for _, r := range p.rules {
 		if err == nil && !r.used { // A slip in a pattern must not leave a secret unmarked.
@@ -59,13 +55,8 @@ type packer struct {
 	files     []File
 	size      int64
 	spellings map[string]string // This has each path so far, by its lower case.
-}
-
-type modeRule struct {
-	line    int
-	mode    fs.FileMode
-	pattern string
-	used    bool
+	unruled   []unruledFile
+	allowed   readers // The umask has let these read something.
 }
 
 // at does not clean the path, since a ".." in the directory's may follow a link.
@@ -73,56 +64,22 @@ func (p *packer) at(name string) string {
 	return p.dir + string(filepath.Separator) + filepath.FromSlash(name)
 }
 
-func (p *packer) readModes() error {
-	switch info, err := os.Lstat(p.at(ModesFile)); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return err
-	case !info.Mode().IsRegular() || info.Size() > MaxSize:
-		return fmt.Errorf("%s must be a plain file of at most %d bytes", ModesFile, MaxSize)
-	}
-	data, err := os.ReadFile(p.at(ModesFile))
-	for i, line := range strings.Split(string(profile.Text(data)), "\n") {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
-			continue
-		}
-		word := strings.Fields(line)[0]
-		r := modeRule{line: i + 1, mode: secretMode, pattern: strings.TrimSpace(line[len(word):])}
-		if word != "secret" {
-			mode, _ := strconv.ParseUint(word, 8, 32) // What is no number gives a mode that is refused.
-			r.mode = fs.FileMode(mode)
-		}
-		if _, bad := path.Match(r.pattern, ""); bad != nil || r.pattern == "" || checkMode(r.mode) != nil {
-			return fmt.Errorf("%s, line %d: give the word secret, or a mode from 0400 to 0777, and then a pattern such as tls/*.key", ModesFile, r.line)
-		}
-		p.rules = append(p.rules, r)
-	}
-	return err
-}
-
-// fits goes by the rules of .gitignore, without "**" and "!". A pattern covers all that is in a directory which it fits.
-func (r *modeRule) fits(name string) bool {
-	pattern := strings.TrimSuffix(r.pattern, "/")
-	anchored := strings.Contains(pattern, "/")
-	pattern = strings.TrimPrefix(strings.TrimPrefix(pattern, "./"), "/")
-	for ; name != "."; name = path.Dir(name) {
-		subject := name
-		if !anchored {
-			subject = path.Base(name)
-		}
-		if matched, _ := path.Match(pattern, subject); matched {
-			return true
-		}
-	}
-	return false
-}
-
-// add takes in a directory, whose name is empty or ends with a slash.
-func (p *packer) add(dir string) error {
+// add takes in a directory, whose name is empty or ends with a slash. The readers are those who can reach it from the top.
+func (p *packer) add(dir string, through readers) error {
 	entries, err := os.ReadDir(p.at(dir))
 	if err != nil {
 		return err
+	}
+	info, err := os.Stat(p.at(dir))
+	if err != nil {
+		return err
+	}
+	own, err := p.readersOf(dir, info)
+	if err != nil {
+		return err
+	}
+	if dir != "" { // An agent leaves the top directory's mode as it is.
+		through &= own
 	}
 	for _, entry := range entries {
 		name := dir + entry.Name()
@@ -132,9 +89,9 @@ func (p *packer) add(dir string) error {
 		switch err = p.checkName(name); {
 		case err != nil:
 		case entry.IsDir():
-			err = p.add(name + "/")
+			err = p.add(name+"/", through)
 		case entry.Type().IsRegular():
-			err = p.addFile(name, entry)
+			err = p.addFile(name, entry, through)
 		default:
 			err = fmt.Errorf("%q is a link or a special file, and a bundle holds only plain files", name)
 		}
@@ -149,8 +106,8 @@ func (p *packer) add(dir string) error {
 func (p *packer) checkName(name string) error {
 	lower := strings.ToLower(name)
 	switch err := checkPath(name); {
-	case path.Base(name) == ModesFile:
-		return fmt.Errorf("%q counts only at the top of the directory", name)
+	case modesName.MatchString(path.Base(name)):
+		return errUnread(name)
 	case err != nil:
 		return fmt.Errorf("%.200q can't be in a bundle: %w", name, err)
 	case !norm.NFC.IsNormalString(name):
@@ -164,7 +121,7 @@ func (p *packer) checkName(name string) error {
 	return nil
 }
 
-func (p *packer) addFile(name string, entry fs.DirEntry) error {
+func (p *packer) addFile(name string, entry fs.DirEntry, through readers) error {
 	info, err := entry.Info()
 	if err != nil {
 		return err
@@ -182,41 +139,20 @@ func (p *packer) addFile(name string, entry fs.DirEntry) error {
 		}
 	}
 	if f.Mode == 0 {
-		if why := p.looksSecret(f, info.Mode()); why != "" {
-			return fmt.Errorf("%q %s: say what its mode is to be, with the line \"secret %s\" or \"0644 %[3]s\" in %s", name, why, literal(name), ModesFile)
+		if holdsPrivateKey(f.Data) {
+			return errNeedsMode(name, "holds a private key")
 		}
+		own, err := p.readersOf(name, info)
+		if err != nil {
+			return err
+		}
+		p.unruled = append(p.unruled, unruledFile{name, own & through})
 		if f.Mode = plainMode; info.Mode()&0o100 != 0 {
 			f.Mode = programMode
 		}
 	}
 	p.files = append(p.files, f)
 	return nil
-}
-
-var privateKey = regexp.MustCompile(`-----BEGIN [A-Z ]*PRIVATE KEY`)
-
-// looksSecret gives a reason not to let everyone read a file unasked, or "". A umask closes a file's directory too, so it is none.
-func (p *packer) looksSecret(f File, onDisk fs.FileMode) string {
-	if bytes.Contains(f.Data, []byte("PRIVATE KEY")) && privateKey.Match(f.Data) {
-		return "holds a private key"
-	}
-	if onDisk&0o004 == 0 {
-		if dir, err := os.Stat(p.at(path.Dir(f.Path))); err == nil && dir.Mode()&0o004 != 0 {
-			return "is closed to other users, which git would not keep"
-		}
-	}
-	return ""
-}
-
-var patternSigns = regexp.MustCompile(`[*?\[]`)
-
-// literal returns the pattern that fits just one path.
-func literal(name string) string {
-	pattern := "/" + patternSigns.ReplaceAllString(name, `\$0`)
-	if trimmed := strings.TrimSpace(pattern); trimmed != pattern {
-		return trimmed + strings.Repeat("?", len([]rune(pattern[len(trimmed):])))
-	}
-	return pattern
 }
 
 // Unpack writes a bundle's files to a new directory, which only its owner may enter. Packing that gives the same bundle.
@@ -233,6 +169,11 @@ func Unpack(files []File, dir string) error {
 		if err := root.MkdirAll(path.Dir(f.Path), 0o700); err != nil {
 			return err
 		}
+		for sub := path.Dir(f.Path); sub != "."; sub = path.Dir(sub) { // A closed one would say that its files are secret.
+			if err := root.Chmod(sub, programMode); err != nil {
+				return err
+			}
+		}
 		file, err := root.OpenFile(f.Path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, secretMode)
 		if err != nil {
 			return err
@@ -242,7 +183,7 @@ func Unpack(files []File, dir string) error {
 	}
 	var modes []byte
 	for _, f := range files {
-		if f.Mode != plainMode || privateKey.Match(f.Data) {
+		if f.Mode != plainMode || holdsPrivateKey(f.Data) {
 			modes = fmt.Appendf(modes, "%04o %s\n", uint32(f.Mode), literal(f.Path))
 		}
 		if err := write(f); err != nil {

@@ -2,8 +2,11 @@ package host
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +38,20 @@ func readAttributes(path string) (map[string][]byte, error) {
 		attributes[name] = bytes.Clone(buffer[:n])
 	}
 	return attributes, nil
+}
+
+// ACLDenies reports whether a file's ACL keeps a named user or any group from some rights, such as 0o4 for reading.
+func ACLDenies(path string, rights fs.FileMode) (bool, error) {
+	const header, entrySize, namedUser, owningGroup, namedGroup = 4, 8, 2, 4, 8
+	attributes, err := readAttributes(path)
+	acl := attributes[aclAttribute]
+	for entry := range slices.Chunk(acl[min(header, len(acl)):], entrySize) {
+		tag, has := binary.LittleEndian.Uint16(entry), fs.FileMode(binary.LittleEndian.Uint16(entry[2:]))
+		if tag&(namedUser|owningGroup|namedGroup) != 0 && has&rights != rights {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // setAttributes sets the ACL last, since it may take away the right to set the others.
