@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // These need real TLS: the errors come from its alerts.
@@ -166,5 +169,25 @@ func TestANewIDIsAboveAFloorThatRoseWhileTheClientHadNoConnection(t *testing.T) 
 		}
 		s.sleep(10 * time.Millisecond)
 		s.equal("the ID's date", must.Get(c.NewID(s.ctx)).Time().UnixMilli(), floor)
+	})
+}
+
+func TestARunningClientTakesTheAddressesOfItsEditedProfile(t *testing.T) {
+	play(t, func(s *stage) {
+		path := filepath.Join(t.TempDir(), "app.toml")
+		credentials := s.issue(pki.Identity{Role: pki.Client, Name: "app", Write: []string{"site/"}})
+		save := func(address string) {
+			must.Do(os.WriteFile(path, (&Profile{Credentials: credentials, Addresses: []string{address}}).Marshal(), 0o600))
+		}
+		s.NewMachine("moved").Start(pki.Identity{Role: pki.Node, Name: "moved"}, func(p *machine.Process) {
+			_ = p.Listen("moved:1").Serve(func(stream transport.Stream) { s.serve(p, stream) })
+		})
+		save("gone:1")
+		c := must.Get(New(must.Get(LoadProfile(path)), func(c *setup.Client) {
+			c.Runtime, c.Network, c.Dir = s.app, s.network, s.app.Dir(s.NewDisk("state"))
+		}))
+		write := s.background(func() (Verdict, error) { return c.Put(s.within(time.Minute), object, nil) })
+		save("moved:1")
+		s.expect(Committed)(write())
 	})
 }

@@ -14,6 +14,8 @@ On 0.6, with four steps, 1,155 of 92,000 orders broke a rule. They had all four 
 - A command took the fence that it had asked for as known, so it passed a copy's `Open` that was made while it asked.
 - A write that began while the `Open` resolved its intents committed after the `Open` had returned, with no restore.
 
+It had no rewrites of the log at first, and so missed [that those lost `Open`s](bugs/rewrite-loses-opens.md). With five steps and three `Open`s, none of 2.6 million orders broke a rule after the fix.
+
 It also found a mistake in the first draft of the fix: a restored log brought back the record of a process's own `Open` as running.
 
 One case is left out of its first rule, because no design can meet it. If a write has proof of an `Open`'s fence when it begins, and can't see that the `Open` is still running, it is just like a write that begins after the end. It does come after the fence, which is where the `Open` takes effect.

@@ -90,7 +90,7 @@ export class Nodes {
       this.clock.observe(hello.timeMs, hello.earliestMs);
       this.#learn(hello.nodes, address);
     };
-    const newest = reread(this.#profile).then((profile) => (this.#profile = profile));
+    const newest = reread(this.#profile).then((profile) => this.#follow(profile));
     const connection = new Connection(address, newest, this.#disowned, this.#patience, onHello, (reply) => {
       if (reply.wantsProofs) void this.#showProofs(connection);
       this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
@@ -98,6 +98,15 @@ export class Nodes {
       views.hear(reply, this.clock.isLossFloor(reply.earliestMs));
     });
     return (this.#connection = connection);
+  }
+
+  /** The next connection may go to an address that the profile has gained. */
+  #follow(profile: Profile): Profile {
+    const dropped = this.#profile.addresses.filter((address) => !profile.addresses.includes(address));
+    if (dropped.length > 0 || profile.addresses.some((address) => !this.#addresses.includes(address))) {
+      this.#addresses = [...new Set([...profile.addresses, ...this.#addresses.filter((address) => !dropped.includes(address))])].sort();
+    }
+    return (this.#profile = profile);
   }
 
   /** Reading the proofs may outlast a connection, so each gets the last ones that were read, too. */

@@ -27,6 +27,15 @@ const ONE = Buffer.from("one");
 const NO_SUCH_HEAD = create(HeadSchema, { version: 99n });
 const NEVER = new Promise(() => undefined);
 
+test("a running client takes up its profile's new addresses", async (t) => {
+  const good = readFileSync(join(cluster.directory, "admin.toml"), "utf8");
+  const profile = newFile(good.replace(/^addresses = .*$/m, 'addresses = ["127.0.0.1:1"]'));
+  const client = await openClient(t, profile);
+  await assert.rejects(client.commit("moved", ONE, { timeoutMs: 200 }));
+  writeFileSync(profile, good);
+  assert.equal((await client.commit("moved", ONE)).outcome, "committed");
+});
+
 async function commitsAtLast(client: Client, object: string, timeoutMs: number): Promise<void> {
   const id = await client.newId(object, { timeoutMs }).catch(() => "");
   for (let tries = 0; tries < 40; tries++) {

@@ -96,6 +96,7 @@ type waiter struct {
 	// The directory's mutex guards these. They spare a search of the lists for each call that gives up.
 	gone      bool // It no longer waits.
 	withdrawn bool // Its intent must not be written.
+	discarded bool // The writer has found no room for its intent, and has taken that out of the state.
 }
 
 // Starter is what follows a save. The writer starts it, so that the saver needs waking only for the result:
@@ -274,9 +275,9 @@ func (s *Saving) Poll(ctx context.Context) (ended bool, _ error) {
 	err := d.leave(ctx, w)
 	switch {
 	case err == nil:
-	case d.state.intents[s.key].by != w || d.writesBegun != s.writesBefore:
+	case d.writesBegun != s.writesBefore, !w.discarded && d.state.intents[s.key].by != w:
 		err = fmt.Errorf("%w (%w)", err, ErrMayBeSaved)
-	default:
+	case !w.discarded:
 		d.state.settle(s.key)
 		w.withdrawn, d.stale = true, true
 	}

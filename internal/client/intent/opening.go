@@ -278,6 +278,9 @@ func (s *state) noteOpen(h *Heads, news openNews) {
 	if news.record.token != 0 {
 		o.noteRecord(news.record)
 	}
+	if r := h.directory.log.rewrite; r != nil {
+		r.opened = append(r.opened, h)
+	}
 	if h.size == 0 {
 		s.count(h, recordOverhead+len(h.object)+headsSize)
 		h.directory.trim()

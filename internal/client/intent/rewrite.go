@@ -23,7 +23,9 @@ type rewrite struct {
 	edition uint64
 	size    int64
 	waiting bool // Nothing more happens until the writer finishes the rewrite.
-	filled  bool // The new log has been written whole, so it may have got its name, whatever fails afterwards.
+	// opened has the objects with news of an Open since the rewrite began. Their heads may have been copied before that.
+	opened []*Heads
+	filled bool // The new log has been written whole, so it may have got its name, whatever fails afterwards.
 
 	// These are nil unless it has a goroutine.
 	resume, ended host.Signal
@@ -106,6 +108,9 @@ func (d *Directory) replaceLog(r *rewrite) error {
 		due := d.rt.Elapsed()
 		if r.resume != nil {
 			due -= headsAfter
+		}
+		for _, h := range r.opened {
+			b = h.opens.appendTo(b, h.object)
 		}
 		d.state.forgetShared()
 		b = d.state.appendDirty(d.state.appendIntents(b), due)

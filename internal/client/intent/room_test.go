@@ -3,6 +3,7 @@ package intent
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -204,4 +205,34 @@ func TestAnIntentCanBeSavedAgainAtTheLimit(t *testing.T) {
 		check(t, d.Save(ctx, object, id(1), request(1, 100)))
 		check(t, d.Save(ctx, object, id(1), request(1, 110))) // The next attempt may be a little longer.
 	})
+}
+
+func TestABurstThatOverfillsTheDiskLeavesRoomForItsRepeats(t *testing.T) {
+	disk := &smallDir{Dir: host.DirAt(t.TempDir()), room: 2400 << 10}
+	d := disk.client()
+	defer d.Close()
+	const size = 100 << 10
+	for n := range 20 {
+		check(t, d.Save(ctx, object, id(n), request(n, size)))
+	}
+	for n := range 20 {
+		d.Settle(object, id(n))
+	}
+	var savers sync.WaitGroup
+	for n := 20; n < 80; n++ {
+		signal := host.Real.NewSignal()
+		saving, err := d.StartSave(object, id(n), request(n, size), signal, nil)
+		check(t, err)
+		savers.Go(func() {
+			signal.Wait(ctx, host.Forever)
+			if _, err := saving.Poll(ctx); err == nil {
+				d.Settle(object, id(n))
+			}
+		})
+	}
+	savers.Wait()
+	for n := 20; n < 80; n++ {
+		check(t, d.Save(ctx, object, id(n), request(n, size)))
+		d.Settle(object, id(n))
+	}
 }

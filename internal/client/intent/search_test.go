@@ -34,7 +34,7 @@ func TestEveryShortOrderOfWritesAndOpens(t *testing.T) {
 	if build, _ := debug.ReadBuildInfo(); testing.Short() || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		steps--
 	}
-	for _, start := range []setting{{}, {openedBefore: true}, {openedBefore: true, oneProcess: true}} {
+	for _, start := range []setting{{}, {openedBefore: true, rewrites: true}, {openedBefore: true, oneProcess: true}} {
 		t.Run(fmt.Sprintf("%+v", start), func(t *testing.T) {
 			world := machine.NewWorld(t, 1)
 			computer := world.NewMachine("appliance")
@@ -68,6 +68,7 @@ func TestEveryShortOrderOfWritesAndOpens(t *testing.T) {
 type setting struct {
 	openedBefore bool // The directory has made an Open already. Otherwise it is new.
 	oneProcess   bool // One client makes all calls at the directory's path. Otherwise each is a command.
+	rewrites     bool // Each step of an Open comes while its process rewrites the log in the background.
 }
 
 // scene is an appliance with its state directory, and a model of the shard.
@@ -137,14 +138,15 @@ const (
 var stageNames = []string{"is sent", "takes the fence", "gets its reply", "succeeds", "fails", "is killed"}
 
 type sceneOpen struct {
-	process  *machine.Process
-	wake     host.Signal
-	goal     stage
-	isCopy   bool
-	identity uint64 // This is that of its directory.
-	token    uint64
-	replaces proof.Writer
-	took     proof.Writer // This is its first fence, or zero.
+	directory *Directory
+	process   *machine.Process
+	wake      host.Signal
+	goal      stage
+	isCopy    bool
+	identity  uint64 // This is that of its directory.
+	token     uint64
+	replaces  proof.Writer
+	took      proof.Writer // This is its first fence, or zero.
 	// disturbances is the scene's count at its beginning.
 	disturbances int
 }
@@ -267,7 +269,7 @@ func (s *scene) heads(disk *machine.Disk) (*Heads, *machine.Process) {
 
 func (s *scene) beginOpen(disk *machine.Disk, goal stage) {
 	heads, process := s.heads(disk)
-	o := &sceneOpen{process: process, wake: process.NewSignal(), goal: goal, isCopy: disk != s.path, disturbances: s.disturbances}
+	o := &sceneOpen{directory: heads.directory, process: process, wake: process.NewSignal(), goal: goal, isCopy: disk != s.path, disturbances: s.disturbances}
 	o.identity = process.Dir(disk).Identity(fileName)
 	s.opens, s.inDoubt = append(s.opens, o), s.inDoubt || o.isCopy
 	if s.write != nil {
@@ -282,6 +284,7 @@ func (s *scene) beginOpen(disk *machine.Disk, goal stage) {
 		}
 		return nil
 	}
+	s.startRewrite(o.directory)
 	process.Go(func() {
 		opening := must.Get(heads.BeginOpen(ctx))
 		defer opening.End()
@@ -302,7 +305,20 @@ func (s *scene) beginOpen(disk *machine.Disk, goal stage) {
 	})
 }
 
+// startRewrite returns once the rewrite has copied the heads, and waits for the writer.
+func (s *scene) startRewrite(d *Directory) {
+	if !s.rewrites {
+		return
+	}
+	must.Do(d.Save(ctx, "another", id(1), request(1, 10)))
+	d.mu.Lock()
+	d.startRewrite(true)
+	d.mu.Unlock()
+	host.Sleep(ctx, s.searcher, linger/2)
+}
+
 func (s *scene) advance(o *sceneOpen, goal stage) {
+	s.startRewrite(o.directory)
 	o.goal = goal
 	if goal == killed {
 		o.process.Kill()

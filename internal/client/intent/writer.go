@@ -205,6 +205,9 @@ func (d *Directory) flush(withHeads bool) error {
 		_ = d.remake() // The next write meets any error.
 		savers, batch, err = d.writeQueue(withHeads)
 	}
+	if host.NoRoom(err) {
+		d.discardUnsaved(batch)
+	}
 	if err != nil {
 		if d.keepDrops(batch); wasSound && d.log.failed {
 			d.log.kept = 0 // The next write makes a new log, which may well work.
@@ -235,6 +238,17 @@ func (d *Directory) writeQueue(withHeads bool) (savers []*waiter, batch []change
 		err = d.write(batch, withHeads)
 	}
 	return savers, batch, err
+}
+
+// discardUnsaved forgets the new intents of a batch that has found no room. None of them will be sent.
+// Otherwise each rewrite would need room for them all, and so could never free any for their repeats.
+func (d *Directory) discardUnsaved(batch []change) {
+	for _, c := range batch {
+		if c.by != nil && d.state.intents[c.key].by == c.by {
+			d.state.settle(c.key)
+			c.by.discarded = true
+		}
+	}
 }
 
 // keepDrops puts the drops of a batch that has failed back in the queue. Its saves have failed for good.

@@ -2,7 +2,10 @@ package link
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -45,11 +48,50 @@ func (p *Pool) takeNodes(list *pb.NodeList) *pb.NodeList {
 	addresses := shuffled(list.Addresses[:min(len(list.Addresses), maxLearned)])
 	s.edition = list.Edition
 	s.learned = slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return slices.Contains(s.stable, a) })
-	if len(s.learned) == 0 {
-		return nil
+	s.list = nil
+	if len(s.learned) > 0 {
+		s.list = &pb.NodeList{Edition: s.edition, Addresses: addresses}
 	}
-	return &pb.NodeList{Edition: s.edition, Addresses: addresses}
+	return s.list
 }
+
+// FollowAddresses gives the pool a way to read its profile's addresses again, before its first call. That may wait.
+func (p *Pool) FollowAddresses(read func() []string) { p.readAddresses = read }
+
+// setAddresses makes some addresses the profile's. The caller holds the mutex, unless the pool is new.
+func (p *Pool) setAddresses(addresses []string) {
+	sorted := slices.Sorted(slices.Values(addresses))
+	sum := sha256.Sum256([]byte(strings.Join(sorted, "\n")))
+	p.profileAddresses.Store(&sorted)
+	p.search.stable, p.homeKey = shuffled(addresses), hex.EncodeToString(sum[:8])
+}
+
+// rereadAddresses follows each dial that has failed. An admin may have edited the profile, or another process have kept a newer list.
+// The caller holds no lock.
+func (p *Pool) rereadAddresses() {
+	var addresses []string
+	var kept *pb.NodeList
+	if p.readAddresses != nil {
+		addresses = p.readAddresses()
+	}
+	if p.memory != nil {
+		kept = p.memory.Nodes(context.Background())
+	}
+	p.mu.Lock()
+	s := &p.search
+	if len(addresses) > 0 && !slices.Equal(slices.Sorted(slices.Values(addresses)), p.ProfileAddresses()) {
+		p.setAddresses(addresses)
+		s.learned = slices.DeleteFunc(s.learned, func(a string) bool { return slices.Contains(s.stable, a) })
+	}
+	isNewer := s.asked && !s.recalling && kept.GetEdition() > s.edition // The first recall is the search's own.
+	p.mu.Unlock()
+	if isNewer {
+		p.takeNodes(kept)
+	}
+}
+
+// ProfileAddresses returns the profile's, sorted.
+func (p *Pool) ProfileAddresses() []string { return slices.Clone(*p.profileAddresses.Load()) }
 
 // Recall asks the memory for a caller that dials by itself, and reports whether the pool has more addresses for that.
 func (p *Pool) Recall(ctx context.Context) bool {
@@ -63,4 +105,15 @@ func (p *Pool) recall() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.search.recalling = false
+}
+
+// Addresses returns all that the pool knows. That of its main connection is first.
+func (p *Pool) Addresses() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := slices.Concat(p.search.stable, p.search.learned)
+	if c := p.main; c != nil {
+		return slices.Insert(slices.DeleteFunc(all, func(address string) bool { return address == c.address }), 0, c.address)
+	}
+	return all
 }

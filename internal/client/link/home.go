@@ -1,12 +1,5 @@
 package link
 
-import (
-	"crypto/sha256"
-	"encoding/hex"
-	"slices"
-	"strings"
-)
-
 // A client's home is a node that it has reached by that node's own address, and that has answered it without forwarding.
 // The next process dials it first, so a fleet that restarts need not move again.
 
@@ -20,10 +13,7 @@ type HomeMemory interface {
 }
 
 // RememberHome gives the pool a memory of its home, before its first call.
-func (p *Pool) RememberHome(m HomeMemory) {
-	sum := sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(p.search.stable)), "\n")))
-	p.homes, p.homeKey = m, hex.EncodeToString(sum[:8])
-}
+func (p *Pool) RememberHome(m HomeMemory) { p.homes = m }
 
 // keepHome remembers a connection's node. If that is nil or not direct, it forgets the home.
 func (p *Pool) keepHome(c *conn) {

@@ -34,14 +34,15 @@ type Pool struct {
 	place    *pb.Place   // This may be nil.
 	agent    string      // This is as in a pb.Watch, and may be empty.
 	owes     func() bool // This gives a pb.Watch's OwesReport, and may be nil.
-	homeKey  string
-	proofs   Proofs  // This may be nil.
-	renewer  Renewer // This may be nil.
+	proofs   Proofs      // This may be nil.
+	renewer  Renewer     // This may be nil.
 	disowned *Disowned
 	seekCAAt atomic.Int64 // Until then, seekNewCA starts no renewal.
 
-	acknowledgement func() *pb.OwnAcknowledgement // This may be nil.
-	onAnswer        func(byDatagram bool)         // This may be nil.
+	acknowledgement  func() *pb.OwnAcknowledgement // This may be nil.
+	onAnswer         func(byDatagram bool)         // This may be nil.
+	readAddresses    func() []string               // This may be nil.
+	profileAddresses atomic.Pointer[[]string]      // These are sorted.
 
 	mu       sync.Mutex // This guards all fields below, and every conn and call.
 	closed   bool
@@ -53,6 +54,7 @@ type Pool struct {
 	searcher host.Signal        // This wakes the goroutine that starts dials. It is nil if none runs.
 	givenUp  []*pb.ConnectionID // Their nodes may still hold these connections.
 	lastTag  uint64
+	homeKey  string // This stands for the profile's addresses.
 	timing   timing
 	search   search
 	routes   routes
@@ -74,7 +76,8 @@ type Pool struct {
 // It passes the signing certificates that it receives to the verifier.
 func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
 	p := &Pool{rt: rt, network: network, verifier: verifier, disowned: new(Disowned)}
-	p.search = search{timing: &p.timing, stable: shuffled(addresses), asked: true} // It has no memory to ask.
+	p.search = search{timing: &p.timing, asked: true} // It has no memory to ask.
+	p.setAddresses(addresses)
 	return p
 }
 

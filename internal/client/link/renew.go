@@ -3,7 +3,6 @@ package link
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -82,17 +81,3 @@ func (p *Pool) seekNewCA(shown *pki.Credentials, err error) error {
 	}
 	return errRenewed
 }
-
-// Addresses returns all that the pool knows. That of its main connection is first.
-func (p *Pool) Addresses() []string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	all := slices.Concat(p.search.stable, p.search.learned)
-	if c := p.main; c != nil {
-		return slices.Insert(slices.DeleteFunc(all, func(address string) bool { return address == c.address }), 0, c.address)
-	}
-	return all
-}
-
-// ProfileAddresses returns those that the pool was made with.
-func (p *Pool) ProfileAddresses() []string { return slices.Sorted(slices.Values(p.search.stable)) }

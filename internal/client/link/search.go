@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // search is the policy by which a client finds a main connection. It dials one address after another, without waiting
@@ -19,14 +20,15 @@ import (
 type search struct {
 	timing *timing
 
-	stable            []string // These are the profile's addresses, in this client's own order.
-	learned           []string // Nodes have named these. They may be out of this client's reach.
-	edition           uint64   // This is the edition of the list that they are from.
-	asked, recalling  bool     // The memory has been asked for such a list, and has yet to answer.
-	next, nextLearned int      // These count through the addresses.
-	avoid             string   // This node is the last to have failed this client.
-	leaving           string   // The client is still connected to this node, which answers but is of no use.
-	home              string   // This remembered address is dialed first. It is kept until some node greets this client.
+	stable            []string     // These are the profile's addresses, in this client's own order.
+	learned           []string     // Nodes have named these. They may be out of this client's reach.
+	edition           uint64       // This is the edition of the list that they are from.
+	list              *pb.NodeList // This is that list, or nil if it has only the profile's addresses.
+	asked, recalling  bool         // The memory has been asked for such a list, and has yet to answer.
+	next, nextLearned int          // These count through the addresses.
+	avoid             string       // This node is the last to have failed this client.
+	leaving           string       // The client is still connected to this node, which answers but is of no use.
+	home              string       // This remembered address is dialed first. It is kept until some node greets this client.
 	triedHome         bool
 	hasWaited         bool // Some dial has taken until the next round. One that is refused at once does not count.
 

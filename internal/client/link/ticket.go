@@ -75,6 +75,8 @@ type savedTicket struct {
 	RoundTrip     time.Duration
 	Renews        bool
 	NodesStamp    uint32
+	// Nodes is the pb.NodeList that went with that stamp. The state directory's own is not synced, and so may be older.
+	Nodes []byte
 }
 
 // ticketing is a pool's state in all that.
@@ -95,12 +97,9 @@ type ticketing struct {
 	asking         *conn // This owes the answer.
 	toldToWait     bool  // No node will have a ticket before askAt.
 
-	renews       bool          // The cluster renews certificates.
-	reviewAt     time.Duration // The certificate's next review is due then.
-	askedToRenew bool          // A node had asked for a renewal at the last one.
-	checkInAt    time.Duration
-	checkIns     int // So many in a row have failed.
-	checkingIn   bool
+	checkInAt  time.Duration
+	checkIns   int // So many in a row have failed.
+	checkingIn bool
 
 	keepers     int           // So many callers want a connection to stay open.
 	neededUntil time.Duration // A call has needed one lately.
@@ -172,11 +171,14 @@ func (p *Pool) loadTicket() {
 		if err = json.Unmarshal(g.store.Load(p.binding(t.holder, t.disowned)), &t.saved); err == nil {
 			t.Client, err = datagram.NewClient(t.saved.Sealed, t.saved.Keys)
 		}
+		if list := new(pb.NodeList); p.memory != nil && list.UnmarshalVT(t.saved.Nodes) == nil && len(list.Addresses) > 0 {
+			p.memory.KeepNodes(list)
+		}
 	})
 	if now, s := p.rt.Elapsed(), &t.saved; err == nil && g.loading && !p.closed {
 		g.setDate(p.rt.Now().Add(s.Skew).UnixMilli(), now)
-		g.ticket, g.renewAt, g.address, g.direct, g.renews = t, s.RenewAt, s.Address, s.Direct, s.Renews
-		g.nodesStamp, g.stamped, g.heardAt = s.NodesStamp, true, now
+		g.ticket, g.renewAt, g.address, g.direct = t, s.RenewAt, s.Address, s.Direct
+		g.news.stamp, g.news.renews, g.heardAt = s.NodesStamp, s.Renews, now
 		if p.homes != nil && s.Direct {
 			if home := p.homes.Home(p.homeKey); home != "" {
 				g.address = home
@@ -204,7 +206,10 @@ func (p *Pool) saveTicket() {
 		if t := g.ticket; t != nil {
 			s := t.saved
 			s.RenewAt, s.Skew, s.Proven = g.renewAt, g.date(p.rt.Elapsed()).Sub(p.rt.Now()), g.path.stage != unproven
-			s.Address, s.Direct, s.RoundTrip, s.Renews, s.NodesStamp = g.address, g.direct, p.timing.roundTrip, g.renews, g.nodesStamp
+			s.Address, s.Direct, s.RoundTrip, s.Renews, s.NodesStamp = g.address, g.direct, p.timing.roundTrip, g.news.renews, g.news.stamp
+			if list := p.search.list; list != nil {
+				s.Nodes, _ = list.MarshalVT() // The message has no field that can fail to encode.
+			}
 			s.LostParts = g.lostParts
 			binding = p.binding(t.holder, t.disowned)
 			data, _ = json.Marshal(s) //nolint:gosec // The store encrypts it.
@@ -318,7 +323,7 @@ func (p *Pool) takeTicket(c *conn, reply *pb.Reply) {
 		g.toldToWait = g.askAt-now > askEvery
 		return
 	}
-	t.disowned, g.ticket, g.renewAt, g.renews = disowned, t, t.saved.RenewAt, c.renews
+	t.disowned, g.ticket, g.renewAt, g.news.renews = disowned, t, t.saved.RenewAt, c.renews
 	g.setDate(reply.Ticket.TimeMs, now)
 	p.keepTicket()
 	switch g.path.stage {
@@ -490,20 +495,4 @@ func (p *Pool) checkIn(now time.Duration) time.Duration {
 		p.wakeTender()
 	})
 	return never
-}
-
-// reviewHolder has the certificate renewed as a connection would, for a client that makes none.
-// That comes before a call has its reply, since a command may close its client right after.
-func (p *Pool) reviewHolder(f *flow, reply *pb.Reply, now time.Duration) {
-	g := p.grams
-	asked := reply.Renew || reply.Hello.GetRenew()
-	if p.renewer == nil || f.closed || now < g.reviewAt && (!asked || g.askedToRenew) {
-		return
-	}
-	if p.setClock(max(reply.Keys.GetTimeMs(), reply.Hello.GetTimeMs()), now); p.clock.Load() == 0 {
-		return
-	}
-	g.reviewAt, g.askedToRenew = now+reviewEvery, asked
-	holder, offered := g.ticket.holder, g.renews || reply.Hello.GetRenews() || asked
-	p.unlocked(func() { p.renewer.Review(holder, offered, asked) })
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -37,6 +38,14 @@ type Profile struct {
 	Path string
 
 	renewal *Renewal // This is nil unless a client's profile was read.
+	// file is nil unless the profile was loaded from a plain file.
+	file *loadedFile
+}
+
+// loadedFile is a profile's file as it was loaded.
+type loadedFile struct {
+	path      string
+	addresses []string
 }
 
 type file struct {
@@ -50,7 +59,7 @@ type file struct {
 }
 
 // Load reads a profile from a file. Each new connection looks at the file again, and takes
-// a certificate that has replaced this one, if it is for the same cluster and name.
+// a certificate that has replaced this one, if it is for the same cluster and name. A dial that fails is followed by a look at its addresses.
 func Load(path string) (*Profile, error) { return LoadWithKey(path, nil) }
 
 // LoadWithKey is Load with a key of the caller's in place of the profile's, unless it is nil.
@@ -68,6 +77,7 @@ func LoadWithKey(path string, key crypto.Signer) (*Profile, error) {
 	if p.Path, err = filepath.EvalSymlinks(path); err != nil {
 		p.Path = "" // This happens for /dev/stdin, if that is a file which has been deleted.
 	}
+	p.file = &loadedFile{path, slices.Clone(p.Addresses)}
 	loaded := p.Credentials
 	loaded.Renewed = func() *pki.Credentials {
 		if now, err := os.ReadFile(path); err == nil && !bytes.Equal(now, data) {
@@ -78,6 +88,26 @@ func LoadWithKey(path string, key crypto.Signer) (*Profile, error) {
 		return nil
 	}
 	return p.ShareRenewal(), nil
+}
+
+// AddressesOf returns a function that reads the addresses which a profile's file has by then. That gives none if the file can't be used,
+// or is another holder's. The result is nil if the profile has no file, or if its program has chosen other addresses.
+func AddressesOf(p *Profile) func() []string {
+	if p.file == nil || !slices.Equal(p.Addresses, p.file.addresses) {
+		return nil
+	}
+	path, holder := p.file.path, p.Credentials
+	return func() []string {
+		data, err := ReadFile(path, MaxFile)
+		if err != nil {
+			return nil
+		}
+		now, err := parse(data, "", nil)
+		if err != nil || !holder.SameHolder(now.Credentials) {
+			return nil
+		}
+		return now.Addresses
+	}
 }
 
 // Inspect is Load for an admin, who does not have the key that a profile may point to.

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -79,7 +80,12 @@ func (n *Node) Run(ctx context.Context) (started bool, err error) {
 }
 
 func (n *Node) accept(ctx context.Context, stream transport.Stream, finish func()) {
-	if who := stream.Peer(); !who.FirstAdmin() || who.Name != n.Commander {
+	who := stream.Peer()
+	if who.Role != pki.Admin { // A refusal would end a client's calls and watches, which should wait as for a node that is down.
+		_ = stream.Close()
+		return
+	}
+	if !who.FirstAdmin() || who.Name != n.Commander {
 		transport.Refuse(ctx, n.Runtime, stream, "this node waits for its restore to finish")
 		return
 	}

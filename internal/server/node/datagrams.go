@@ -1,10 +1,7 @@
 package node
 
 import (
-	"hash/crc32"
-
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -60,23 +57,43 @@ func (h *handler) greetByDatagram(from *access.Sender, c *call.Call) {
 func (h *handler) ReplyingByDatagram(c *call.Call) {
 	if h.finish(c); c.Reply != nil {
 		h.clients.ReplyingByDatagram(c)
-		c.Reply.NodesStamp, c.Reply.WantsProofs = h.greetingStamp(), h.resume.Waits()
+		h.stampReply(c)
+		c.Reply.WantsProofs = h.resume.Waits()
 	}
 }
 
-// stamp sums up what a view of the access log gives a greeting.
+// stampReply sums up the greeting that a reply's caller would get. A client that meets a new stamp asks for that (link/news.go).
+func (h *handler) stampReply(c *call.Call) {
+	from, reply := c.Caller.Sender(), c.Reply
+	switch hello := reply.Hello; {
+	case hello != nil: // A client keeps a pong's stamp, so that must be no newer than its greeting.
+		reply.NodesStamp = greetingStamp(session.ListStamp(hello.Nodes), hello.Renews, hello.Renew)
+	case from != nil:
+		if m := h.Map(); m != h.stamp.of {
+			h.stamp = stamp{m, session.NodesStamp(m)}
+		}
+		renews := h.issuer.Renews(&from.Who)
+		reply.Renew = renews && h.issuer.Outdated(&from.Who)
+		reply.NodesStamp = greetingStamp(h.stamp.nodes, renews, reply.Renew)
+	}
+}
+
+// stamp sums up the nodes of a map.
 type stamp struct {
-	of    *accesslog.View
-	value uint32
+	of    *pb.ClusterMap
+	nodes uint64
 }
 
-// greetingStamp changes when a greeting has other nodes, or may ask its client to renew. It is never 0.
-func (h *handler) greetingStamp() uint32 {
-	if v := h.Access.View(); v != h.stamp.of {
-		nodes := session.NodesStamp(h.Map())
-		h.stamp = stamp{v, max(crc32.Update(uint32(nodes^nodes>>32), crc32.IEEETable, []byte(h.issuer.Edition())), 1)}
+// greetingStamp covers all of a greeting but the node's own address and the times, which come with keys too. It is never 0.
+func greetingStamp(nodes uint64, renews, renew bool) uint32 {
+	sum := uint32(nodes^nodes>>32)<<3 | 1
+	if renews {
+		sum |= 2
 	}
-	return h.stamp.value
+	if renew {
+		sum |= 4
+	}
+	return sum
 }
 
 func (n *node) describeDatagrams(m *pb.NodeFigures) {

@@ -63,6 +63,9 @@ func (s *Set) noteExpiry(who *pki.Identity, now time.Duration) {
 // NodesStamp changes whenever the list of nodes in a map has news for a client.
 func NodesStamp(m *pb.ClusterMap) uint64 { return stampOf(m.NodesEdition(), m.Disowned()) }
 
+// ListStamp is NodesStamp for the map that a list was drawn from.
+func ListStamp(list *pb.NodeList) uint64 { return stampOf(list.GetEdition(), list.GetDisowned()) }
+
 // Exporter returns that of the connection's TLS.
 func (c *Session) Exporter() func(label string, context []byte, length int) ([]byte, error) {
 	return transport.ExporterOf(c.stream)

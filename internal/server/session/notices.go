@@ -83,7 +83,7 @@ func (c *Session) tellNodes() (sent bool) {
 		return false
 	}
 	nodes := c.all.NodeList()
-	stamp := stampOf(nodes.Edition, nodes.Disowned)
+	stamp := ListStamp(nodes)
 	if sent = c.nodesStamp.Swap(stamp) != stamp; sent {
 		c.push(&pb.Reply{Nodes: nodes}, nil)
 	}

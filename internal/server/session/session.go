@@ -104,7 +104,7 @@ type Session struct {
 // Add counts a connection that has been greeted with hello. The caller must Release it in the end.
 func (s *Set) Add(conn *transport.Conn, who pki.Identity, hello *pb.Hello) *Session {
 	c := &Session{all: s, conn: conn, Sender: s.guard.NewSender(who, conn), Untimed: hello.TimeMs == 0, number: hello.Connection.GetNumber()}
-	c.nodesStamp.Store(stampOf(hello.Nodes.GetEdition(), hello.Nodes.GetDisowned()))
+	c.nodesStamp.Store(ListStamp(hello.Nodes))
 	forget, leave := s.Conns.Add(conn, c), s.enter(c)
 	c.release = func() {
 		leave()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/fetch"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
@@ -19,6 +20,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
@@ -381,6 +383,20 @@ func TestOnlyItsOwnRestoreCommandsANodeThatFetches(t *testing.T) {
 		})
 		must.Equal(t, !ended && strings.Contains(step, "waits for its restore") && len(f.saved) == 0, true)
 	}
+}
+
+func TestAClientWaitsForANodeThatFetches(t *testing.T) {
+	c := newChronicle(t)
+	f := c.newFetchers(c.newVault(), 1)
+	var err error
+	f.desk.Do(applianceID, patience, func(p *machine.Process) {
+		pool := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
+		defer pool.Close()
+		ctx, cancel := p.WithTimeout(patience / 2)
+		defer cancel()
+		_, err = pool.Call(ctx, pingRequest())
+	})
+	must.Equal(t, errors.Is(err, context.DeadlineExceeded), true)
 }
 
 // fetchThinly is restoreThinly, by the nodes themselves.

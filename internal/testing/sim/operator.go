@@ -32,7 +32,7 @@ func (s *sim) startOperator() *machine.Process {
 		if s.Chance(0.25) && s.flawless(c) {
 			s.outliveBrokenLink(c)
 		}
-		if s.settle(c) && s.checkAccessLog(c) && s.checkFactory(c) && s.giveUpRoots(c) && s.Chance(0.05) {
+		if s.awaitCommands(c) && s.settle(c) && s.checkAccessLog(c) && s.checkFactory(c) && s.giveUpRoots(c) && s.Chance(0.05) {
 			s.rollBackEverything(c)
 		}
 	})

@@ -49,6 +49,15 @@ func (s *sim) restartOn(p *program, d *data) {
 	s.start(p)
 }
 
+func TestAnApplianceThatOnlyRunsCommandsLearnsOfANewNode(t *testing.T) {
+	tell(t, func(s *sim) {
+		s.followMap()
+		s.startCommands()
+		s.RunFor(20 * s.election)
+		s.does(reshaper.addNode)
+	})
+}
+
 // The disk once said which replicas exist. Restoring it revived a deleted one, which could
 // form a majority with a replica that never heard of its removal. Now its old map must not either.
 func TestARestoredDiskRevivesNoReplica(t *testing.T) {

@@ -64,6 +64,7 @@ type sim struct {
 	lastCopies
 	watchers
 
+	commands       *commands  // This is nil unless an appliance only runs commands.
 	rebuilt        []uint32   // A store of each of these shards has been rebuilt.
 	blockedWatches []follower // These have ended on damaged contents.
 }
@@ -91,6 +92,9 @@ func (s *sim) runSeed(seed uint64) Result {
 	s.startReadingRecords(seed)
 	s.startArchiving(seed)
 	s.startFactory(seed)
+	if seed%2 == 1 {
+		s.startCommands()
+	}
 	s.RunFor(s.storm)
 	return s.finish()
 }
