@@ -105,6 +105,18 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 	l.finish(0)
 }
 
+func TestAnAdminsCommandsFindTheClusterByTheSavedListOfNodes(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	sh, narrow := c.admin(), must(ledgerlock.LoadProfile(c.Path("admin.toml")))
+	narrow.Addresses = narrow.Addresses[:1]
+	sh.profile = file(t, narrow.Marshal())
+	state := []string{"--state", t.TempDir(), "--timeout", patience.String()}
+	sh.run(ok, append([]string{"shard", "list"}, state...)...)
+	check(t, c.Kill("node-1"))
+	sh.run(ok, append([]string{"shard", "list"}, state...)...)
+}
+
 func TestASplitKeepsReceiptsClosuresFencesAndWatches(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1, RotateEvery: time.Second})

@@ -42,6 +42,7 @@ type Pool struct {
 	acknowledgement  func() *pb.OwnAcknowledgement // This may be nil.
 	onAnswer         func(byDatagram bool)         // This may be nil.
 	readAddresses    func() []string               // This may be nil.
+	afterClose       func()                        // This may be nil.
 	profileAddresses atomic.Pointer[[]string]      // These are sorted.
 
 	mu       sync.Mutex // This guards all fields below, and every conn and call.
@@ -145,6 +146,9 @@ func (p *Pool) setClock(millis int64, now time.Duration) {
 
 // Close ends every connection and call.
 func (p *Pool) Close() {
+	if p.afterClose != nil {
+		defer p.afterClose()
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.closed = true
@@ -172,6 +176,9 @@ func (p *Pool) Close() {
 		p.awaitSave()
 	}
 }
+
+// AfterClose has a function called at the end of Close. It comes before the first call.
+func (p *Pool) AfterClose(f func()) { p.afterClose = f }
 
 // OnAnswer has a function told how each reply to a call has come. It must not wait. It comes before the first call.
 func (p *Pool) OnAnswer(count func(byDatagram bool)) { p.onAnswer = count }

@@ -40,6 +40,25 @@ type Profile struct {
 	renewal *Renewal // This is nil unless a client's profile was read.
 	// file is nil unless the profile was loaded from a plain file.
 	file *loadedFile
+	// state is nil unless a command has named the state directory that goes with the profile.
+	state *commandState
+}
+
+// commandState is a state directory, whose list of nodes is that of the cluster at some addresses.
+type commandState struct {
+	dir       string
+	addresses []string
+}
+
+// SetStateDir names the state directory of the command that has loaded a profile. The empty name stands for the default one.
+func SetStateDir(p *Profile, dir string) { p.state = &commandState{dir, slices.Clone(p.Addresses)} }
+
+// StateDirOf returns that directory, unless the profile has been given other addresses since, which may be another cluster's.
+func StateDirOf(p *Profile) (dir string, found bool) {
+	if p.state == nil || !slices.Equal(p.Addresses, p.state.addresses) {
+		return "", false
+	}
+	return p.state.dir, true
 }
 
 // loadedFile is a profile's file as it was loaded.

@@ -71,6 +71,24 @@ func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verif
 	return pool
 }
 
+// Connect returns connections of their own for a job of an admin's command.
+func Connect(admin *profile.Profile) *link.Pool {
+	pool := link.New(host.Real, transport.ClientTLS(admin.Credentials), admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
+	UseSavedNodes(pool, admin)
+	return pool
+}
+
+// UseSavedNodes has a new pool read and keep the list of nodes in the state directory of the command that has loaded a profile.
+func UseSavedNodes(pool *link.Pool, p *profile.Profile) {
+	dir, found := profile.StateDirOf(p)
+	if !found {
+		return
+	}
+	state := (&Client{Runtime: host.Real, StateDir: dir}).OpenState(p.Credentials.CA.Cluster, p.Credentials)
+	pool.Remember(state)
+	pool.AfterClose(func() { _ = state.Close() }) // It has only a hint to write.
+}
+
 // disownedOf keeps the names of disowned nodes in a client's state directory, unless it shares another's.
 func (s *Client) disownedOf(own *pki.Credentials) *link.Disowned {
 	if s.SharedState != nil {

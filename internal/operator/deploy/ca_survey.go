@@ -11,10 +11,10 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -73,9 +73,7 @@ func (s CASurvey) isOf(m *pb.ClusterMap) bool {
 	return slices.EqualFunc(s, names, func(machine CAMachine, name string) bool { return machine.Name == name })
 }
 
-func connect(admin *profile.Profile) *link.Pool {
-	return link.New(host.Real, transport.ClientTLS(admin.Credentials), admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
-}
+func connect(admin *profile.Profile) *link.Pool { return setup.Connect(admin) }
 
 // SurveyCA dials every machine of the cluster. It fails unless the control group confirms which those are,
 // since the map of the node that answers may lack some.

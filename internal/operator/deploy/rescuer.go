@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -30,6 +31,7 @@ func Rescuer(admin *profile.Profile, timeout time.Duration, progress func(step s
 	return rescue.New(rescue.Config{
 		Runtime: host.Real, Network: transport.ClientTLS(admin.Credentials), CA: admin.Credentials.CA, Addresses: admin.Addresses, Progress: progress,
 		Signer: admin.Credentials.Current(),
+		OnPool: func(pool *link.Pool) { setup.UseSavedNodes(pool, admin) },
 		Record: func(ctx context.Context, pool *link.Pool, e *pb.RecordEntry) error {
 			return (&adminrecord.Keeper{Admin: admin, Pool: pool, Timeout: timeout}).Add(ctx, e)
 		},

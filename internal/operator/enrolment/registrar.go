@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -40,7 +41,7 @@ type Registrar struct {
 // NewRegistrar uses no network yet. The context and the time-out, which is for each step, bound its reading of the whole register.
 // Note is told of trouble that need not stop the command.
 func NewRegistrar(ctx context.Context, admin *profile.Profile, timeout time.Duration, note func(format string, args ...any)) *Registrar {
-	r := &Registrar{admin: admin, notes: Notes{admin}, pool: adminrecord.Connect(admin, timeout).Pool, timeout: timeout, note: note, known: register.NewTable()}
+	r := &Registrar{admin: admin, notes: Notes{admin}, pool: setup.Connect(admin), timeout: timeout, note: note, known: register.NewTable()}
 	r.whole = sync.OnceValues(func() (*register.Table, error) { return r.readWhole(ctx) })
 	r.disowned = sync.OnceValues(func() ([]byte, error) {
 		err := r.connect(ctx)

@@ -26,6 +26,8 @@ type Config struct {
 	Network   transport.Network
 	CA        *pki.CA
 	Addresses []string
+	// OnPool, unless it is nil, is given the connections to those addresses before their first use.
+	OnPool func(*link.Pool)
 	// Signer signs the backups. They are unsigned if it is nil.
 	Signer *pki.Credentials
 	// As returns a network on which the admin is a node, to speak to its anchors in its place.
@@ -63,10 +65,11 @@ type Admin struct {
 func New(c Config) *Admin {
 	dialer := transport.NewAdaptiveDialer(c.Runtime, c.Network)
 	c.Network = dialer // The pool's first dial then tells the other dials how long to wait.
-	return &Admin{
-		Config: c, dialer: dialer, unreached: map[uint32]error{},
-		pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA)),
+	pool := link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))
+	if c.OnPool != nil {
+		c.OnPool(pool)
 	}
+	return &Admin{Config: c, dialer: dialer, unreached: map[uint32]error{}, pool: pool}
 }
 
 // fork returns an admin for another goroutine, which starts from what this one knows. Forks that run together must share the lock.

@@ -185,6 +185,9 @@ func (h *handover) advance() {
 	default:
 		return
 	}
+	if h.raft.BasicStatus().RaftState != raft.StateLeader { // A follower would forward the request under the successor's ID.
+		return
+	}
 	h.tellCommit(h.successor)
 	h.raft.TransferLeader(h.successor)
 }

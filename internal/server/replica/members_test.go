@@ -36,6 +36,15 @@ func soleVoter(shard *pb.ShardInfo, learners ...uint64) (*member, *raft.MemorySt
 	return m, storage
 }
 
+func TestADeposedLeaderAsksForNoHandover(t *testing.T) {
+	m, _ := soleVoter(new(pb.ShardInfo))
+	must.Do(m.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(9))}))
+	m.handover.attempt = attempt{phase: urgentDue, successor: 3}
+	m.handover.advance()
+	isTransfer := func(sent *raftpb.Message) bool { return sent.GetType() == raftpb.MsgTransferLeader }
+	must.Equal(t, slices.ContainsFunc(m.raft.Ready().Messages, isTransfer), false)
+}
+
 // proposesFor reports whether that voter adds the learner of a version.
 func proposesFor(version uint64) bool {
 	m, _ := soleVoter(&pb.ShardInfo{Version: version, Members: []*pb.Member{{Replica: 1, Node: 1}, {Replica: pb.ReplicaID(version, 2), Node: 2, Joining: true}}})
