@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -205,7 +206,7 @@ func (s *sim) clone(p *program, _ scene) bool {
 	if !s.mayForget(p.member) || len(p.programs) > 2 {
 		return false
 	}
-	p.damaged, p.lostUntil = true, host.Forever
+	p.damaged, p.lostUntil = true, math.MaxInt64 // It never gets what its twin writes.
 	twin := s.install(p.member, fmt.Sprintf("%s/clone-%d", p.Name, len(s.undo)), pick(s, p.data.copy(), s.anySaved(p.member)))
 	s.start(twin)
 	// The original may be slow to hear that it is superseded, and meet its peers again before it does.
