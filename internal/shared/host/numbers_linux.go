@@ -27,7 +27,7 @@ func (d osDir) LockFileID(beside string) uint64 {
 	if err != nil || unix.Stat(d.path(beside+".lock"), &file) != nil {
 		return 0
 	}
-	return hashOf(fmt.Sprint(boot, file.Dev, file.Ino)) | 1
+	return hashOf(fmt.Sprint(string(boot), file.Dev, file.Ino)) | 1
 }
 
 // A path's tag is a shared lock on one byte of the root directory, which is the only one on the way that nobody can move.
