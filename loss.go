@@ -265,12 +265,17 @@ func (k *call) rolledBack(proven Head) error {
 	return fmt.Errorf("%w: it lacks version %d of %q", ErrRolledBack, proven.Version, k.object)
 }
 
-// askAbout sends a request that names no head as seen, to a shard that lacks the one which has been.
+// unconfirmed is for a call that ends while its proof is in question. Only the answer to evidence shows that the shard lacks the head.
+func (k *call) unconfirmed(err error) error {
+	return fmt.Errorf("the shard has yet to confirm version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, err)
+}
+
+// askAbout sends a request that names no head as seen, to a shard that may lack the one which has been.
 func (k *call) askAbout(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
 	request.Object = k.object
 	reply, err := k.pool.Call(ctx, request)
 	if err != nil {
-		return nil, fmt.Errorf("the shard lacks version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, err)
+		return nil, k.unconfirmed(err)
 	}
 	return reply, k.refusal(reply)
 }

@@ -308,3 +308,22 @@ func TestARestartedClientRemembersTheEpochThatHasRepeatedItsReceipt(t *testing.T
 		s.equal("the epoch that its first request names", s.requests[0].SeenEpoch, 1)
 	})
 }
+
+func TestATimeOutBeforeTheShardHasJudgedAProofClaimsNoRollback(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.client()
+		s.put(c, "first")
+		s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			if request.GetEvidence() != nil {
+				return nil
+			}
+			reply := decide()
+			if request.GetRead() != nil {
+				reply.Status = pb.Reply_DIVERGED
+			}
+			return reply
+		}
+		_, err := c.Head(s.within(time.Second), object)
+		must.Fail(s.T, err, "has yet to confirm version 1")
+	})
+}
