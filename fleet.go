@@ -33,6 +33,7 @@ type FleetQuery struct {
 	// ListRate is the most names that are listed in a second, for up to 15 s. An appliance with an agent has three. 0 is no limit.
 	ListRate float64
 	// Rollouts, if set, gets the latest under the Prefix, up to MaxRollouts, as from [Client.RecentRollouts], before any appliance.
+	// With a Memory it also gets up to as many older ones that are stopped. Rollouts of a wider prefix count too.
 	Rollouts    func([]BegunRollout)
 	MaxRollouts int
 }
@@ -46,7 +47,8 @@ type FleetMemory = fleet.Memory
 // State is ApplianceCurrent, ApplianceBehind, ApplianceWaiting, ApplianceUnreported or ApplianceConfirming, or else RolloutFailed, RolloutHeld or RolloutScheduled.
 // It is RolloutUnknown if the report can't be read, if a loss leaves it in doubt, or if another name than the agent's wrote it,
 // which is then the ReportAuthor. Presence is ApplianceOnline, RolloutOff or RolloutUnknown.
-// Agent is the name that owns the report. ID is that of the wanted version, and Since is when that was committed, unless the appliance is current.
+// Agent is the name that owns the report. ID is that of the wanted version, and Since is when the first that it lacks was committed.
+// OldAgent means that the agent has neither stated nor shown that it is of release 0.6 or later.
 // LastContact is zero if it is not known, and Detail then says why. An appliance is Cloned if it runs in two places at once.
 type Appliance = fleet.Appliance
 
@@ -56,7 +58,7 @@ const (
 	ApplianceCurrent = fleet.Current
 	// ApplianceBehind means that it has reported only on other versions.
 	ApplianceBehind = fleet.Behind
-	// ApplianceWaiting means that its object has no version yet.
+	// ApplianceWaiting means that its object has no version yet, or is deleted while the agent is online.
 	ApplianceWaiting = fleet.Waiting
 	// ApplianceUnreported means that the profile can read no report on the object.
 	ApplianceUnreported = fleet.Unreported

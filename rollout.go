@@ -271,7 +271,7 @@ type (
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
 	// RevertRollout sets MayHoldChange on a moved object, unless that is deleted or has its earlier contents again.
 	// ShowRollout adds the Report of a committed object's agent, with its ReportObject, any Error, whether it has RolledBack,
-	// and any kind of Silence: "unconfirmed", "after_applying", "after_hold", "maybe_off", "cloned", "unreadable", "superseded" or "foreign_report",
+	// and any kind of Silence: "unconfirmed", "after_applying", "after_hold", "maybe_off", "cloned", "unreadable", "superseded", "old_agent" or "foreign_report",
 	// which comes with the ReportAuthor. If several agents follow the object, those fields are of the worst, and Appliances counts them all.
 	RolloutStatus = fleet.Status
 	// RolloutState is what has become of a rollout, or of its revert, on one object.
@@ -334,6 +334,8 @@ var (
 	ErrNoRollout = fleet.ErrNoRollout
 	// ErrNoObject means that a rollout has no object to change, or lacks one that it may not create.
 	ErrNoObject = fleet.ErrNoObject
+	// ErrOldAgent means that a rollout has not sent a bundle or an approved change, since an agent may be too old to understand it.
+	ErrOldAgent = fleet.ErrOldAgent
 	// ErrIDInUse means that the ID that was given for a revert belongs to another rollout.
 	ErrIDInUse = fleet.ErrIDInUse
 	// ErrPartial comes with the report of an abort or a revert that has covered only the objects that it could find. The plan may

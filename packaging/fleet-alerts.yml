@@ -26,14 +26,14 @@ groups:
           shared: *shared
       # A change that cuts appliances off leaves no report of a failure. A node's restart makes contacts unknown, and not off.
       # An appliance that is cut off silently counts as off only once its heartbeat is overdue, so this adds little to that.
-      # The online must have fallen, which a node's restart does not explain, and the off have risen, which decommissioning does not.
+      # Those that are not off must have fallen, which a node's restart does not explain, and the off have risen, which decommissioning does not.
       - alert: LedgerlockAppliancesGoingOff
         expr: |
           ledgerlock_fleet_contacts{state="off"} and ignoring (state)
           ledgerlock_fleet_contacts{state="off"} - min_over_time(ledgerlock_fleet_contacts{state="off"}[30m])
             > ignoring (state) 0.05 * sum without (state) (ledgerlock_fleet_contacts)
           and ignoring (state)
-          max_over_time(ledgerlock_fleet_contacts{state="online"}[30m]) - ignoring (state) sum without (state) (ledgerlock_fleet_contacts{state!="off"})
+          max_over_time(sum without (state) (ledgerlock_fleet_contacts{state!="off"})[30m:]) - sum without (state) (ledgerlock_fleet_contacts{state!="off"})
             > ignoring (state) 0.05 * sum without (state) (ledgerlock_fleet_contacts)
         for: 15s
         labels: {severity: critical}
@@ -73,9 +73,11 @@ groups:
         annotations:
           summary: The state or the contact of some appliances is not known.
       # The first count of a million appliances takes some minutes, so it gets longer than one that has failed.
+      # An exporter that keeps dying before that count ends would get this time anew at each start.
       - alert: LedgerlockFleetUnknown
         expr: |
           ledgerlock_fleet_known == 0 and on (job, instance) (ledgerlock_fleet_count_time_seconds or time() - process_start_time_seconds > 480)
+          or max_over_time(ledgerlock_fleet_known[2m]) == 0 and on (job, instance) changes(process_start_time_seconds[20m]) >= 2
           or time() - ledgerlock_fleet_count_time_seconds > 900
           or sum without (state) (ledgerlock_fleet_contacts) == 0
         for: 1m

@@ -123,3 +123,26 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockFleetUnknown", instance="loading"}'}
           - {value: 1, labels: '{alertname="LedgerlockFleetUnknown", instance="stuck"}'}
           - {value: 1, labels: '{alertname="LedgerlockFleetUnknown", instance="empty"}'}
+
+  - name: a tenth goes off beside as many that have long been revoked
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_fleet_contacts{instance="e", state="online"}', values: 270x5 240x1}
+      - {series: 'ledgerlock_fleet_contacts{instance="e", state="off"}', values: 0x5 30x1}
+      - {series: 'ledgerlock_fleet_contacts{instance="e", state="revoked"}', values: 30x7}
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 7m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockAppliancesGoingOff", instance="e"}'}
+
+  - name: an exporter keeps dying before its first count ends
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_fleet_known{instance="e"}', values: 0x5}
+      - {series: 'process_start_time_seconds{instance="e"}', values: 0+60x5}
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockFleetUnknown", instance="e"}'}

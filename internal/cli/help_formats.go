@@ -29,7 +29,7 @@ With --json, a line of --list has object, state, report, and any version, report
 Those are of the object's worst appliance, and appliances has the counts of all.
 A silence is unconfirmed, after_applying, after_hold or after_scheduling (it then lost contact), maybe_off (the nodes can't vouch that it
 has been off since before its wave), cloned (two copies keep its report), unreadable, superseded (by a later version),
-or foreign_report (report_author wrote it, and not the agent).
+old_agent (it may still be on trial) or foreign_report (report_author wrote it, and not the agent).
 The last line has id, prefix, aborted, no_plan, objects, a count for each state, and the plan's author, message, match,
 overwrite, waves, max_failed, watch_seconds and timeout_seconds. Each of its runs has author, began, objects and those last four.
 It has hotfix_objects, as in rollout, if the plan leaves any alone, and unchanged_objects if the appliances of any
@@ -51,6 +51,7 @@ stays silent for --timeout.`
 With --json, the last line has the counts, and the others have these:
   object, report_object
   agent, labels          the name that owns the report; with --select or --by, the labels
+  old_agent              whether it has yet to state or show that it is of release 0.6 or later
   wanted, applied        the head, and the last version that the agent applied or went back to, or 0
   state                  as above, with any error and rolled_back; with unknown, the error says why
   repaired               how its directory had been changed when the agent last put the head back

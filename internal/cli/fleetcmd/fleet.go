@@ -286,6 +286,9 @@ func applianceLine(a ledgerlock.Appliance) string {
 	if a.RolledBack {
 		line += "  rolled back"
 	}
+	if a.OldAgent {
+		line += "  may be older than 0.6"
+	}
 	if a.Repaired != "" {
 		line += "  repaired: " + link.Printable(a.Repaired)
 	}

@@ -189,6 +189,8 @@ func remarkOnWorst(o ledgerlock.RolloutStatus) string {
 		return " (it is cloned, and its report speaks for only one copy)"
 	case o.Silence == fleet.ForeignReport:
 		return fmt.Sprintf(" (its report was written by %q, and not by its agent)", o.ReportAuthor)
+	case o.Silence == fleet.OldAgent:
+		return fmt.Sprintf(" (its agent may be of release 0.5, which says applied during a trial: upgrade it, or vouch for it with the label %s=%s)", fleet.VouchKey, fleet.VouchValue)
 	case o.Silence == fleet.Superseded:
 		return " (a later version has taken its place, so it counts against no limit)"
 	case o.Silence == fleet.Unreadable:

@@ -44,6 +44,8 @@ type Contact struct {
 	owesReport bool
 	// watchedReport is the version of its report that the agent has found to lack nothing.
 	watchedReport shortHash
+	// level is that of the agent's build at its last contact, or 0.
+	level uint32
 }
 
 // Place is where one of a name's connections comes from.
@@ -99,7 +101,7 @@ func (q *inquiry) fill(ctx context.Context, call *pb.ContactsCall, contacts []Co
 }
 
 func contactOf(m *pb.Contact, asked time.Duration, now time.Time) Contact {
-	c := Contact{Presence: Unknown, Detail: m.Detail, Name: m.Last.GetName(), Address: m.Last.GetAddress(), found: m.Presence}
+	c := Contact{Presence: Unknown, Detail: m.Detail, Name: m.Last.GetName(), Address: m.Last.GetAddress(), found: m.Presence, level: m.Last.GetLevel()}
 	c.stamp, c.sharesReport, c.owesReport = cmp.Or(m.Last.GetStamp(), m.RecordsStamp), m.SharesReport, m.Last.GetOwesReport()
 	binary.BigEndian.PutUint64(c.watchedReport[:], m.Last.GetWatchedReport())
 	switch m.Presence {

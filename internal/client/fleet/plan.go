@@ -200,7 +200,7 @@ func (p *pages) startUnpacking(packed []byte) *unpacking {
 	return u
 }
 
-type envelope[T any] struct {
+type formatted[T any] struct {
 	Format int `json:"format"`
 	Body   T   `json:"body"`
 }
@@ -208,13 +208,13 @@ type envelope[T any] struct {
 func pack[T any](body T) []byte {
 	var data bytes.Buffer
 	w, _ := gzip.NewWriterLevel(&data, gzip.BestSpeed) // Neither the level, a Buffer nor these types can cause an error.
-	_ = json.NewEncoder(w).Encode(envelope[T]{planFormat, body})
+	_ = json.NewEncoder(w).Encode(formatted[T]{planFormat, body})
 	_ = w.Close()
 	return bytes.Clone(data.Bytes()) // The buffer may have twice the room that it needs.
 }
 
 func unpack[T any](data []byte) (T, error) {
-	var e envelope[T]
+	var e formatted[T]
 	err := decode(data, &e)
 	if e.Format > planFormat || err == nil && e.Format != planFormat {
 		err = fmt.Errorf("it has format %d, and this release reads format %d", e.Format, planFormat)

@@ -76,6 +76,7 @@ func (names *planNames) add(head Head) {
 	}
 }
 
+// recent dates and sorts the candidates in place.
 func (f Fleet) recent(ctx context.Context, names planNames, limit int) (recent []Begun, err error) {
 	found := names.found
 	err = f.date(ctx, found)
@@ -98,6 +99,45 @@ func (f Fleet) recent(ctx context.Context, names planNames, limit int) (recent [
 		}
 	}
 	return recent, err
+}
+
+// recentOrStopped adds up to as many older rollouts that are stopped, so that later plans end no alert.
+// A plan that is not stopped can be so only after another record of its waves, so a memory spares the reads until then.
+func (f Fleet) recentOrStopped(ctx context.Context, names planNames, limit int, m *Memory) ([]Begun, error) {
+	recent, err := f.recent(ctx, names, limit)
+	if err != nil || m == nil {
+		return recent, err
+	}
+	goneOn := map[string]int{}
+	var older []candidate
+	for _, c := range names.found {
+		name := strings.TrimSuffix(c.header, "0")
+		switch records := names.waveRecords[name]; {
+		case records == 0, slices.ContainsFunc(recent, func(r Begun) bool { return r.ID == c.ID }):
+		case m.goneOn[name] == records:
+			goneOn[name] = records
+		default:
+			older = append(older, c)
+		}
+	}
+	s := f.sweep(widthFor(proof.MaxContents), nil)
+	err = s.run(ctx, len(older), func(ctx context.Context, i int) error {
+		_, err := f.describe(ctx, &older[i], names, s)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range older {
+		name := strings.TrimSuffix(c.header, "0")
+		if c.State == PhaseStopped && len(recent) < 2*limit {
+			recent = append(recent, c.Begun)
+		} else if c.State != PhaseStopped {
+			goneOn[name] = names.waveRecords[name]
+		}
+	}
+	m.goneOn = goneOn
+	return recent, nil
 }
 
 // date gives each candidate the earliest time of any with its ID. One whose receipt can't be had has the time of that ID.

@@ -103,6 +103,8 @@ func (o Outcome) YieldsTo(earlier Outcome) bool {
 type AgentReport struct {
 	Format int    `json:"format"`
 	Object string `json:"object"`
+	// Level is the feature level of the agent's build, which says what it understands. Releases up to 0.6 give none.
+	Level uint32 `json:"level,omitzero"`
 	Outcome
 	// Earlier holds the outcomes of the versions before, newest first.
 	Earlier []Outcome `json:"earlier,omitzero"`
@@ -111,8 +113,19 @@ type AgentReport struct {
 // ParseReport returns the outcomes that some contents report for an object, newest first.
 // There are none if the contents are anything but such a report.
 func ParseReport(contents []byte, object string) []Outcome {
-	var r AgentReport
+	return parseReport(contents, object).outcomes()
+}
+
+// parseReport returns the zero report for such contents.
+func parseReport(contents []byte, object string) (r AgentReport) {
 	if json.Unmarshal(contents, &r) != nil || r.Format != reportFormat || r.Object != object || len(r.Earlier) >= maxOutcomes {
+		return AgentReport{}
+	}
+	return r
+}
+
+func (r AgentReport) outcomes() []Outcome {
+	if r.Format == 0 {
 		return nil
 	}
 	if r.Status == Held && r.Step != "" {
@@ -187,17 +200,18 @@ type Standing struct {
 }
 
 // SetStanding returns a report's next contents, or nil if the standing is no news, or if there is no report.
+// The level is news to a report that an earlier release has left.
 func SetStanding(contents []byte, object string, s Standing) []byte {
-	var stored AgentReport
-	all := ParseReport(contents, object)
-	if len(all) == 0 || json.Unmarshal(contents, &stored) != nil {
+	stored := parseReport(contents, object)
+	all := stored.outcomes()
+	if len(all) == 0 {
 		return nil
 	}
 	if stateApplied(all, s.Applied); s.Held && all[0].Status == Failed && !all[0].RolledBack {
 		all[0].Status = Held
 	}
 	all[0].KeepsLost = s.KeepsLost
-	if all[0] == stored.Outcome {
+	if all[0] == stored.Outcome && stored.Level >= envelopeLevel {
 		return nil
 	}
 	return encodeReport(object, all)
@@ -231,7 +245,7 @@ func stateApplied(all []Outcome, applied proof.Version) {
 }
 
 func encodeReport(object string, all []Outcome) []byte {
-	next, _ := json.Marshal(AgentReport{reportFormat, object, all[0], all[1:]}) // It has no field that can fail.
+	next, _ := json.Marshal(AgentReport{reportFormat, object, pb.Level, all[0], all[1:]}) // It has no field that can fail.
 	return append(next, '\n')
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// reportIndex is the reports that one listing has shown. It leaves out deleted ones.
+// reportIndex is the reports that one listing has shown.
 type reportIndex struct {
 	reports []listedReport // These are sorted by the objects that they are about.
 	// starts divides the values of about into equal ranges. It has the place of each range's first report, and then the end.
@@ -66,6 +66,7 @@ type listedReport struct {
 type reportHeads struct {
 	version, marker proof.Version // The first is 0 if the agent has yet to report.
 	hash            shortHash     // This is the report's. After a loss, a version's number is used again.
+	deleted         bool          // The report is deleted, as a retired agent's is. Its version is then 0.
 }
 
 func aboutOf(object string) uint64 {
@@ -119,9 +120,10 @@ func (f Fleet) listReports(ctx context.Context, index reportIndex, other, hidden
 			note(about, strings.Clone(report), reportHeads{marker: head.Version})
 		case last.Deleted:
 			isReport = true
+			note(about, last.Object, reportHeads{marker: head.Version, deleted: true})
 		default:
 			isReport = true
-			note(about, last.Object, reportHeads{last.Version, head.Version, shortHash(last.Hash[:])})
+			note(about, last.Object, reportHeads{version: last.Version, marker: head.Version, hash: shortHash(last.Hash[:])})
 		}
 	})
 	if passLast(); err != nil {

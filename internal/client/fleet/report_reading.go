@@ -33,7 +33,8 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (interpretatio
 // A version's hash proves no right to report on it, since a client that may only follow the object knows that too. The marker does.
 func (t *tally) interpret(ctx context.Context, s source, report Authored, sweep *sweep) (interpretation, error) {
 	nothing := interpretation{reading: unique.Make(reading{})}
-	outcomes := ParseReport(report.Contents, s.object)
+	parsed := parseReport(report.Contents, s.object)
+	outcomes := parsed.outcomes()
 	if s.version > 0 && (len(outcomes) == 0 || outcomes[0].Version == 0) {
 		return nothing, nil
 	}
@@ -44,10 +45,25 @@ func (t *tally) interpret(ctx context.Context, s source, report Authored, sweep 
 			return nothing, err
 		}
 		owner = keyOfName(name)
+		if s.enlisted != 0 && s.enlisted < s.marker { // Whoever has taken the report over since does not own it in this rollout.
+			marker, err := t.readIfKept(ctx, s.markerName(), s.enlisted, sweep)
+			if err != nil {
+				return nothing, err
+			}
+			owner = keyOfName(marker.Author)
+		}
 	}
 	read, err := foreignReading(report.Author), error(nil)
 	if s.version == 0 || keyOfName(report.Author) == owner {
 		read, err = t.interpretGenuine(ctx, s, outcomes, owner, sweep)
+	}
+	if err == nil && read.status == Applied && outcomes[0].Version == s.about.version && !parsed.isNew() {
+		var doubted bool
+		doubted, err = t.mayBeOnTrial(ctx, s, sweep)
+		if doubted {
+			read.oldAgent = report.Author
+			t.needsVouchers.Store(true)
+		}
 	}
 	read.genuine = true
 	return interpretation{unique.Make(read), owner}, err
@@ -68,6 +84,11 @@ func (t *tally) interpretGenuine(ctx context.Context, s source, outcomes []Outco
 		o = s.about.outcomeIn(ParseReport(last.Contents, s.object))
 		if o.Status != "" && keyOfName(last.Author) != owner {
 			return foreignReading(last.Author), nil
+		}
+	}
+	if o.Status == Applied && o == newest {
+		if state, _ := stateOnHead(outcomes, 0, o.Version); state != Current {
+			return reading{lagging: true, namesWatches: newest.NamesWatches}, nil
 		}
 	}
 	// A later version may have overtaken one that was never installed or confirmed, or whose hold has ended.

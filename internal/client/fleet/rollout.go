@@ -39,6 +39,8 @@ type run struct {
 	left      int      // This counts the targets that have not been reported.
 	committed []commit // Only a run in waves keeps these.
 	sent      bool     // Some commit may have been sent.
+	// enveloped has the objects whose own contents are an envelope.
+	enveloped map[nameKey]bool
 }
 
 // target is an entry, and its place among the run's targets.
@@ -59,6 +61,7 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	if r.chooser, err = spec.newChooser(); err != nil {
 		return r.unsent(), err
 	}
+	r.noteEnvelopes()
 	var different difference
 	if err := r.obtainPlan(ctx); errors.As(err, &different) {
 		return r.refuse(different), nil
@@ -73,6 +76,9 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 		return r.counts, err
 	}
 	if err := r.checkWavesKept(ctx); err != nil {
+		return r.counts, err
+	}
+	if err := r.checkEnvelopes(ctx); err != nil {
 		return r.counts, err
 	}
 	if r.left > 0 && !r.DryRun && !r.PlanOnly && !r.plan.aborted {

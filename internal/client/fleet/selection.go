@@ -73,12 +73,12 @@ func (c *chooser) readLabels(ctx context.Context, f Fleet) error {
 	if c.Template == "" {
 		return nil
 	}
-	return f.withIdleTimeout(ctx, func(ctx context.Context, answered func()) (err error) {
-		if c.labels, err = f.Labels(ctx, "", answered); err != nil {
-			return fmt.Errorf("reading the labels: %w", err)
-		}
-		return nil
-	})
+	labels, err := f.allLabels(ctx)
+	if err != nil {
+		return fmt.Errorf("reading the labels: %w", err)
+	}
+	c.labels = labels
+	return nil
 }
 
 // choose reports whether the plan is to have an entry, and gives that its ring. No selector chooses the object of an unknown name.

@@ -37,9 +37,15 @@ type Appliance struct {
 	Repaired     string        `json:"repaired,omitzero"`
 	Cloned       bool          `json:"cloned"`
 	Agent        string        `json:"agent,omitzero"`
+	OldAgent     bool          `json:"old_agent,omitzero"`
 	ID           proof.ID      `json:"-"`
 	Since        time.Time     `json:"-"`
 	Contact
+
+	// ifOnline means that the report or the object has been given up, so that the marker stands for an agent only while that is online.
+	ifOnline bool
+	// reportIsNew is as from AgentReport.isNew.
+	reportIsNew bool
 }
 
 // Survey asks for the appliances of some objects. The library's FleetQuery describes the fields.
@@ -51,6 +57,8 @@ type Survey struct {
 	Rate, ListRate float64
 	Rollouts       func([]Begun)
 	MaxRollouts    int
+
+	only func(object string) bool // This narrows the survey further, if it is set.
 }
 
 // wanted is an object's head. A million of them are held at once, so it has only as much of the hash as nobody can guess.
@@ -59,6 +67,7 @@ type wanted struct {
 	version proof.Version
 	hash    shortHash
 	damaged bool
+	deleted bool // Its version is then 0, as for an object that has never had one.
 }
 
 // qualify makes an appliance Unknown if its object's head may not be the last.
@@ -89,22 +98,26 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 	total := 0
 	listed, err := f.listReports(ctx, reportIndex{}, func(h Head) {
 		existing = append(existing, aboutOf(h.Object))
-		if h.Deleted || !q.covers(h.Object) {
+		if !q.covers(h.Object) {
 			return
+		}
+		if h.Deleted {
+			h.Version = 0
 		}
 		if total%surveyBatch == 0 {
 			heads = append(heads, nil)
 			q.Progress("listing", total, 0)
 		}
-		heads[len(heads)-1], total = append(heads[len(heads)-1], wanted{h.Object, h.Version, shortHash(h.Hash[:]), h.Damaged}), total+1
+		heads[len(heads)-1], total = append(heads[len(heads)-1], wanted{h.Object, h.Version, shortHash(h.Hash[:]), h.Damaged, h.Deleted}), total+1
 	}, func(h Head) {
-		if q.Rollouts != nil && strings.HasPrefix(h.Object, q.Prefix) {
+		under, _, _ := strings.Cut(h.Object, proof.RolloutRecordMark)
+		if q.Rollouts != nil && (strings.HasPrefix(under, q.Prefix) || strings.HasPrefix(q.Prefix, under)) {
 			plans.add(h)
 		}
 	})
 	if err == nil && q.Rollouts != nil {
 		var recent []Begun
-		if recent, err = f.recent(ctx, plans, q.MaxRollouts); err == nil {
+		if recent, err = f.recentOrStopped(ctx, plans, q.MaxRollouts, q.Memory); err == nil {
 			q.Rollouts(recent)
 		}
 	}
@@ -126,7 +139,7 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 }
 
 func (q Survey) covers(object string) bool {
-	return strings.HasPrefix(object, q.Prefix) && Matches(q.Match, object)
+	return strings.HasPrefix(object, q.Prefix) && Matches(q.Match, object) && (q.only == nil || q.only(object))
 }
 
 // findAwaited returns the objects that have an agent and no version, in order. No listing shows those, but their markers name them.
@@ -207,8 +220,9 @@ func (q *inquiry) describeAll(ctx context.Context, survey Survey, heads []wanted
 	for i, head := range heads {
 		found := false
 		for ; next < len(agents) && agents[next].wanted == &heads[i]; next++ {
-			if row := rows[next]; row.State != "" {
+			if row := rows[next]; row.State != "" && (!row.ifOnline || contacts[next].Presence == Online) {
 				row.Contact, row.Cloned, found = contacts[next], contacts[next].Clones != nil, true
+				row.OldAgent = row.isOld(row.reportIsNew)
 				if row.owesReport && (row.State == Current || row.State == Held || row.State == Scheduled) {
 					row.State, row.Error = Unknown, "its agent has news that it can't commit to its report, as over a quota"
 				}
@@ -248,7 +262,8 @@ func (f Fleet) describeAgents(ctx context.Context, q Survey, agents []sighted, t
 	return rows, err
 }
 
-// addOrigin reads the ID and the time of the version that an appliance should have. One that is current has given the ID itself.
+// addOrigin reads the ID of the version that an appliance should have, and the time of the first that it lacks, so that
+// later commits don't make it seem less behind. One that is current has given the ID itself.
 func (f Fleet) addOrigin(ctx context.Context, row *Appliance) error {
 	if row.State == Current || row.State == "" || row.Wanted == 0 {
 		return nil
@@ -258,8 +273,20 @@ func (f Fleet) addOrigin(ctx context.Context, row *Appliance) error {
 		return nil
 	}
 	row.ID, row.Since = receipt.ID, time.UnixMilli(receipt.TimeMillis)
-	return err
+	if err != nil || row.Applied+1 >= row.Wanted {
+		return err
+	}
+	first, err := f.Client.Receipt(ctx, row.Object, row.Applied+1)
+	if errors.Is(err, ErrDropped) {
+		row.Since = longAgo
+	} else if err == nil {
+		row.Since = time.UnixMilli(first.TimeMillis)
+	}
+	return fatal(unlessGone(err))
 }
+
+// longAgo stands for the time of a version whose receipt a retention has dropped.
+var longAgo = time.Unix(1, 0)
 
 // mayRunLost is the error of an appliance that has applied the head, and perhaps a later version too.
 const mayRunLost = "it may run a later version, which a loss has taken: commit a new one"
@@ -317,14 +344,17 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, row *Appliance, swe
 	if err != nil {
 		return err
 	}
-	outcomes := ParseReport(report.Contents, s.object)
+	parsed := parseReport(report.Contents, s.object)
+	outcomes := parsed.outcomes()
+	hasMoved := len(outcomes) == 0 && ReportedObject(report.Contents) != "" // The agent has taken its report to another object.
+	row.ifOnline, row.reportIsNew = hasMoved || s.deleted || s.report.deleted, parsed.isNew()
 	if len(outcomes) > 0 && report.Author != row.Agent {
 		row.State, row.ReportAuthor = Unknown, report.Author
 		row.Error = fmt.Sprintf("its report was written by %s, and not by its agent, %s", report.Author, row.Agent)
 		return nil
 	}
 	onHead := slices.IndexFunc(outcomes, func(o Outcome) bool { return shortHash(o.Hash[:]) == s.hash })
-	if len(outcomes) > 0 && outcomes[0].Version > s.version {
+	if len(outcomes) > 0 && outcomes[0].Version > s.version && !s.deleted {
 		var newest bool
 		if newest, err = f.isGenuine(ctx, s.object, outcomes[0]); newest {
 			row.Wanted, onHead = outcomes[0].Version, 0 // That version was committed during the listing.
@@ -333,28 +363,41 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, row *Appliance, swe
 	if err != nil {
 		return err
 	}
-	switch row.Applied = LastApplied(outcomes); {
-	case s.version == 0 && s.report.version == 0:
+	row.Applied = LastApplied(outcomes)
+	switch {
+	case s.deleted, s.version == 0 && (s.report.version == 0 || hasMoved):
 		row.State = Waiting
 	case s.version == 0 && len(outcomes) == 0: // The report has been put to another use.
-	case len(outcomes) == 0:
-		row.State = Unreported
-	case onHead < 0 && outcomes[0].KeepsLost:
-		row.State, row.Error = Behind, "it keeps a version that the cluster has lost, or may have"
-	case onHead < 0:
-		row.State = Behind
-	case outcomes[onHead].Status == Applied && row.Applied > row.Wanted: // An agent keeps a lost version until the next is committed.
-		row.State, row.Error = Behind, "it last applied a version that the cluster has lost: commit a new one"
-	case outcomes[onHead].Status == Applied && row.Applied < row.Wanted:
-		row.State, row.Error = Behind, "it had applied the head, but has since been restored, edited or cut off"
-	case outcomes[onHead].Status == Applied && (outcomes[0].KeepsLost || slices.ContainsFunc(outcomes[:onHead], Outcome.mayBeInstalled)):
-		row.State, row.Error = Unknown, mayRunLost
-	case outcomes[onHead].Status == Applied:
-		row.State, row.Repaired, row.ID = Current, Clip(outcomes[onHead].Repaired), outcomes[onHead].ID
-	case slices.Contains([]State{Failed, Held, Scheduled, Confirming}, outcomes[onHead].Status):
-		row.State, row.RolledBack, row.Error = outcomes[onHead].Status, outcomes[onHead].RolledBack, Clip(outcomes[onHead].Error)
 	default:
-		row.State, row.Error = Unknown, "this release does not know the status in the report"
+		row.State, row.Error = stateOnHead(outcomes, onHead, row.Wanted)
 	}
+	if row.State == Current {
+		row.Repaired, row.ID = Clip(outcomes[onHead].Repaired), outcomes[onHead].ID
+	}
+	row.RolledBack = row.State == Failed && outcomes[onHead].RolledBack
 	return nil
+}
+
+// stateOnHead says what a report's outcomes make of an appliance, and why. The head's outcome has the place onHead, or -1.
+// Surveys and rollouts both go by it, so no wave counts an appliance as applied whose report says that it is not current.
+func stateOnHead(outcomes []Outcome, onHead int, head proof.Version) (_ State, why string) {
+	switch applied := LastApplied(outcomes); {
+	case len(outcomes) == 0:
+		return Unreported, ""
+	case onHead < 0 && outcomes[0].KeepsLost:
+		return Behind, "it keeps a version that the cluster has lost, or may have"
+	case onHead < 0:
+		return Behind, ""
+	case outcomes[onHead].Status == Applied && applied > head: // An agent keeps a lost version until the next is committed.
+		return Behind, "it last applied a version that the cluster has lost: commit a new one"
+	case outcomes[onHead].Status == Applied && applied < head:
+		return Behind, "it had applied the head, but has since been restored, edited or cut off"
+	case outcomes[onHead].Status == Applied && (outcomes[0].KeepsLost || slices.ContainsFunc(outcomes[:onHead], Outcome.mayBeInstalled)):
+		return Unknown, mayRunLost
+	case outcomes[onHead].Status == Applied:
+		return Current, ""
+	case slices.Contains([]State{Failed, Held, Scheduled, Confirming}, outcomes[onHead].Status):
+		return outcomes[onHead].Status, Clip(outcomes[onHead].Error)
+	}
+	return Unknown, "this release does not know the status in the report"
 }

@@ -16,6 +16,8 @@ type Memory struct {
 	mu     sync.Mutex
 	agents map[nameKey]remembered // These are keyed by the marker.
 	round  uint32                 // This counts the surveys that have ended well.
+	// goneOn has the plans that were not stopped, by name, with their number of records of waves at the time. Only the survey's own goroutine uses it.
+	goneOn map[string]int
 }
 
 type remembered struct {
@@ -29,11 +31,11 @@ type remembered struct {
 }
 
 type rememberedRow struct {
-	state                           State
-	applied                         proof.Version
-	id                              proof.ID
-	rolledBack                      bool
-	failure, repaired, reportAuthor string
+	state                             State
+	applied                           proof.Version
+	id                                proof.ID
+	rolledBack, ifOnline, reportIsNew bool
+	failure, repaired, reportAuthor   string
 }
 
 // recall begins an agent's row, and reports whether that is complete. If only the marker is as it was, the row gets its Agent.
@@ -58,6 +60,7 @@ func (m *Memory) recall(s sighted, row *Appliance) bool {
 	r := known.rest.Value()
 	row.State, row.Applied, row.ID, row.RolledBack = r.state, r.applied, r.id, r.rolledBack
 	row.Error, row.Repaired, row.ReportAuthor = r.failure, r.repaired, r.reportAuthor
+	row.ifOnline, row.reportIsNew = r.ifOnline, r.reportIsNew
 	if known.since != 0 {
 		row.Since = time.Unix(known.since, 0)
 	}
@@ -70,7 +73,7 @@ func (m *Memory) keep(s sighted, row Appliance) {
 		return
 	}
 	known := remembered{head: s.hash, report: s.report.reportHeads, agent: row.Agent}
-	known.rest = unique.Make(rememberedRow{row.State, row.Applied, row.ID, row.RolledBack, row.Error, row.Repaired, row.ReportAuthor})
+	known.rest = unique.Make(rememberedRow{row.State, row.Applied, row.ID, row.RolledBack, row.ifOnline, row.reportIsNew, row.Error, row.Repaired, row.ReportAuthor})
 	if !row.Since.IsZero() {
 		known.since = row.Since.Unix()
 	}

@@ -1,11 +1,13 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unique"
 
@@ -32,6 +34,8 @@ const (
 	Unreadable Silence = "unreadable"
 	// ForeignReport means that its report was written by another name than the one that owns it.
 	ForeignReport Silence = "foreign_report"
+	// OldAgent means that its agent says it has applied the version, and is of a release that says so during a trial.
+	OldAgent Silence = "old_agent"
 	// Superseded means that no report on the version is to come, since its agent has gone on to a later one, or its object is deleted.
 	Superseded Silence = "superseded"
 )
@@ -99,6 +103,9 @@ type tally struct {
 	contacts map[nameKey]contactState // These are keyed by the marker.
 	// moved has the heads of the objects that have gone on from their commits, as of the last listing.
 	moved map[string]Head
+	// The vouchers are read once any reading has an oldAgent.
+	vouchers      vouchers
+	needsVouchers atomic.Bool
 }
 
 // commit is a version with the rollout's contents. The rollout has made it, unless its stake says otherwise.
@@ -138,6 +145,8 @@ type reading struct {
 	rolledBack bool
 	// trial is how long the agent tests the version that it is confirming. That may be an earlier one, for which this one waits.
 	trial time.Duration
+	// oldAgent is the agent's name if the status is Applied, and if it may be so old that it is still on trial.
+	oldAgent string
 	// passed is set if the report proves instead that its agent has gone on to a later version.
 	passed bool
 	// lagging is set if the agent has yet to come to the version.
@@ -156,6 +165,11 @@ type source struct {
 	absence absence
 	contact contactState
 	about   *commit
+	// enlisted is the version of the marker whose author owns the report in this rollout, or 0 if none is recorded.
+	enlisted proof.Version
+	// isNewcomer means that the object had other agents when the rollout came to it. Any of its writers can add one, so this one vouches for nothing.
+	isNewcomer bool
+	vouchers   vouchers
 }
 
 // weight orders what an agent can have made of a version, from the best to the worst.
@@ -193,7 +207,7 @@ func (s source) note(f interpretation) {
 }
 
 // readChanged reads the reports on some commits, unless they are as they were last time.
-func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []commit, tick func(done int)) error {
+func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []commit, tick func(done int)) (err error) {
 	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return s.listed.readOf != s.reportHeads })
 	for _, batch := range batches(changed, batchSize) {
 		readings, sweep := make([]interpretation, len(batch)), t.contentsSweep(tick)
@@ -214,7 +228,10 @@ func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []c
 			s.note(readings[i])
 		}
 	}
-	return nil
+	if t.needsVouchers.Load() && t.vouchers.labels == nil {
+		t.vouchers, err = readVouchers(ctx, t.allLabels)
+	}
+	return err
 }
 
 // statusOf returns what the last readings say of a commit. The gate and Show both go by it.
@@ -233,7 +250,7 @@ func (t *tally) statusOf(listed reportIndex, c commit) Status {
 			status.awaited++
 			status.trial = max(status.trial, said.trial)
 		}
-		status.vouches = status.vouches || weight == agentApplied && !moved
+		status.vouches = status.vouches || weight == agentApplied && !moved && !s.isNewcomer
 		if weight > worst {
 			worst, status.Report, status.Silence = weight, report, silence
 			status.ReportObject, status.ReportAuthor = s.report, said.author
@@ -254,6 +271,9 @@ func (t *tally) statusOf(listed reportIndex, c commit) Status {
 // weigh tells what the agent has made of the version, as far as that counts for the rollout's stake in the object.
 func (s source) weigh() (weight, State, Silence) {
 	said := s.said()
+	if s.vouchers.cover(said.oldAgent) {
+		said.oldAgent = ""
+	}
 	weight, report, silence := weigh(said, s.absence, s.contact)
 	switch stake := s.about.stake; {
 	case stake == settled && weight != agentFailed && weight != agentApplied:
@@ -299,6 +319,8 @@ func weigh(said reading, absent absence, contact contactState) (weight, State, S
 		return agentAwaited, Silent, AfterScheduling
 	case said.status == Confirming:
 		return agentAwaited, Silent, Unconfirmed
+	case said.oldAgent != "":
+		return agentAwaited, Silent, OldAgent
 	case said.status == Applied && absent == lostInWatch:
 		return agentAwaited, Silent, AfterApplying
 	case said.status == Applied:
@@ -319,11 +341,15 @@ func weigh(said reading, absent absence, contact contactState) (weight, State, S
 func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source] {
 	return func(yield func(source) bool) {
 		for i, c := range commits {
-			reports := listed.on(c.object)
+			reports, log := listed.on(c.object), cmp.Or(c.maker, t.log)
 			for j, r := range reports {
-				agent, key := reportOn{r.name, c.object}, r.key()
-				absent := t.absenceOf(key, &commits[i]).Absence
-				if !yield(source{agent, r.reportHeads, &reports[j], absent, t.contacts[key], &commits[i]}) {
+				key := r.key()
+				s := source{
+					reportOn: reportOn{r.name, c.object}, reportHeads: r.reportHeads, listed: &reports[j], about: &commits[i],
+					absence: t.absenceOf(key, &commits[i]).Absence, contact: t.contacts[key], enlisted: log.owners[key], vouchers: t.vouchers,
+				}
+				s.isNewcomer = s.enlisted == 0 && len(reports) > 1 && log.hasEnlisted(reports)
+				if !r.deleted && !yield(s) {
 					return
 				}
 			}

@@ -82,7 +82,9 @@ func (w *waves) enter(ctx context.Context, batch []target) error {
 		}
 		objects = append(objects, keyOfName(t.Object))
 		for _, r := range w.listed.on(t.Object) {
-			agents = append(agents, reportOn{r.name, t.Object})
+			if !r.deleted {
+				agents = append(agents, reportOn{r.name, t.Object})
+			}
 		}
 	}
 	return w.log.add(ctx, func() (waveRecord, error) {

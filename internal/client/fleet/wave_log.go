@@ -8,12 +8,14 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // The nodes know only who is in touch now. So a run in waves records what it has learned from them, beside the plan's pages,
@@ -22,7 +24,7 @@ import (
 
 const (
 	// waveRecordMark follows a plan's name in that of a record, before its number.
-	waveRecordMark = "w"
+	waveRecordMark = proof.WaveRecordMark
 	// maxKeys bounds the objects of a record, and its agents, so that it fits an object.
 	maxKeys = 12 << 10
 )
@@ -86,6 +88,8 @@ type waveRecord struct {
 	Stopped bool `json:"stopped,omitzero"`
 	// Terms are for the later runs of a plan that has none.
 	Terms *Terms `json:"terms,omitzero"`
+	// Owners has the versions of some markers before the rollout came to their objects. The first record that has a marker counts.
+	Owners map[nameKey]proof.Version `json:"owners,omitzero"`
 	// Agents has the markers of those whose absence differs from what earlier records say.
 	Agents map[nameKey]absentee `json:"agents,omitzero"`
 }
@@ -105,18 +109,52 @@ type waveLog struct {
 	waveOf   map[nameKey]int32
 	watched  map[int]bool
 	absences map[nameKey]absentee
+	owners   map[nameKey]proof.Version
 }
 
 func (f Fleet) newWaveLog(p *plan) *waveLog {
 	return &waveLog{
 		Fleet: f, plan: p, open: 1, unwritable: p.name == "" || !f.Identity.CanWrite(p.name),
-		waveOf: map[nameKey]int32{}, watched: map[int]bool{}, absences: map[nameKey]absentee{},
+		waveOf: map[nameKey]int32{}, watched: map[int]bool{}, absences: map[nameKey]absentee{}, owners: map[nameKey]proof.Version{},
 	}
 }
 
 func (l *waveLog) nextName() string { return l.plan.name + waveRecordMark + strconv.Itoa(l.next) }
 
 func (l *waveLog) has(object nameKey) bool { return l.waveOf[object] != 0 }
+
+// hasEnlisted reports whether the owner of any of an object's reports is recorded.
+func (l *waveLog) hasEnlisted(reports []listedReport) bool {
+	return slices.ContainsFunc(reports, func(r listedReport) bool { return l.owners[r.key()] != 0 })
+}
+
+// enlist records who owns the reports on some objects, wherever that has not been done. Any writer of the prefix can take a report over,
+// and could otherwise pass a wave in the name of an appliance that the change has cut off.
+func (l *waveLog) enlist(ctx context.Context, listed reportIndex, objects iter.Seq[target]) error {
+	agents := func(yield func(listedReport) bool) {
+		for t := range objects {
+			reports := listed.on(t.Object)
+			if l.hasEnlisted(reports) {
+				continue
+			}
+			for _, r := range reports {
+				if !r.deleted && !yield(r) {
+					return
+				}
+			}
+		}
+	}
+	for _, batch := range batches(agents, maxKeys) {
+		owners := make(map[nameKey]proof.Version, len(batch))
+		for _, r := range batch {
+			owners[r.key()] = r.marker
+		}
+		if err := l.add(ctx, func() (waveRecord, error) { return waveRecord{Owners: owners}, nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // waveOfCommit returns the wave of an object that has committed. If no record has it, as after a run without waves, no gate has passed it.
 func (l *waveLog) waveOfCommit(object string) int {
@@ -161,6 +199,9 @@ func (l *waveLog) apply(r waveRecord) {
 	}
 	if r.Watched || len(r.Objects) > 0 {
 		l.watched[r.Wave] = r.Watched
+	}
+	for agent, version := range r.Owners {
+		l.owners[agent] = cmp.Or(l.owners[agent], version)
 	}
 	for agent, absent := range r.Agents {
 		if l.absences[agent] = absent; absent.Absence == inTouch {
@@ -238,7 +279,7 @@ func (l *waveLog) add(ctx context.Context, observe func() (waveRecord, error)) e
 // store creates as many records as one takes. It reports false if another run has taken one of their numbers.
 func (l *waveLog) store(ctx context.Context, r waveRecord) (bool, error) {
 	agents := slices.SortedFunc(maps.Keys(r.Agents), compareKeys)
-	for len(r.Objects)+len(agents) > 0 || r.Watched || r.Terms != nil || r.Wave > l.open || r.Stopped && !l.stopped {
+	for len(r.Objects)+len(agents)+len(r.Owners) > 0 || r.Watched || r.Terms != nil || r.Wave > l.open || r.Stopped && !l.stopped {
 		part := r
 		part.Nonce, part.Objects, part.Agents = host.Random(), r.Objects[:min(len(r.Objects), maxKeys)], map[nameKey]absentee{}
 		for _, agent := range agents[:min(len(agents), maxKeys)] {
@@ -251,7 +292,7 @@ func (l *waveLog) store(ctx context.Context, r waveRecord) (bool, error) {
 		l.apply(part)
 		l.next++
 		r.Objects, agents = r.Objects[len(part.Objects):], agents[len(part.Agents):]
-		r.Watched, r.Terms = false, nil
+		r.Watched, r.Terms, r.Owners = false, nil, nil
 	}
 	return true, nil
 }

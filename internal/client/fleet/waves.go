@@ -115,6 +115,11 @@ func (w *waves) commitAll(ctx context.Context) error {
 		if err := w.await(ctx, first); err != nil || w.left == 0 {
 			return err
 		}
+		if first {
+			if err := w.log.enlist(ctx, w.listed, w.rest()); err != nil {
+				return err
+			}
+		}
 		next := w.reached() + 1
 		w.ring = w.rings.next()
 		w.counts.Wave = w.waveNumber(w.ring, next)

@@ -23,8 +23,12 @@ var (
 	// listedName is safe as a file's name, and lets no stray cell, title or 1.2E+11 pass for a client.
 	listedName = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.:@-]*$`)
 	// totals is what spreadsheets, in their usual languages, call a row that sums the others up.
-	totals  = regexp.MustCompile(`(?i)^((grand|sub)[-_ ]?)?(totals?|totale|totaal|sum|summe|gesamt|(gesamt)?ergebnis|count|anzahl):?$`)
-	heading = regexp.MustCompile(`(?i)^((host|appliance|client|device|machine)[-_]?)?(name|id|serial)?s?$`)
+	totals = regexp.MustCompile(`(?i)^((grand|sub)[-_ ]?)?(totals?|totale|totaal|sum|summe|gesamt|(gesamt)?ergebnis|count|anzahl):?$`)
+	// comment is a line of prose, which need not be a well-formed row.
+	comment = regexp.MustCompile(`(?m)^# +[^\d ,;\t|\r\n].*$`)
+	// hashCell is a table's number or a spreadsheet's error, such as #1042 or #N/A, which starts no comment.
+	hashCell = regexp.MustCompile(`^#(\d+|N/[AV]|NV|[\p{Lu}/0]+[!?]|#+)?$`)
+	heading  = regexp.MustCompile(`(?i)^((host|appliance|client|device|machine)[-_]?)?(name|id|serial)?s?$`)
 )
 
 // maxListedName leaves room for a suffix in a file's name.
@@ -72,7 +76,9 @@ type listRow struct {
 func openList(data []byte, column string) (*list, error) {
 	text := norm.NFC.Bytes(profile.Text(data))
 	if column == "" {
-		return &list{rows: table(text, ',')}, nil
+		rows := table(text, ',')
+		rows.Comment = '#'
+		return &list{rows: rows}, nil
 	}
 	return findColumn(text, column)
 }
@@ -92,11 +98,17 @@ func (l *list) each(visit func(listRow) error) error {
 		if row = trimAll(row); l.at < len(row) {
 			name = row[l.at]
 		}
-		cells := slices.DeleteFunc(slices.Clone(row), func(cell string) bool { return cell == "" })
+		cells := filledCells(row)
 		filled := len(cells)
 		earlier, found := seen[strings.ToLower(name)]
 		switch {
-		case filled == 0, strings.HasPrefix(cells[0], "#"), column != "" && strings.EqualFold(name, column):
+		case filled == 0:
+		case column != "" && strings.EqualFold(name, column) && slices.EqualFunc(cells, filledCells(l.headings), strings.EqualFold):
+		case l.isComment(cells[0], filled) && (l.at == 0 || !listedName.MatchString(name)):
+		case l.isComment(cells[0], filled):
+			err = fmt.Errorf("it starts with # like a comment, but has the name %q: remove the line, or the #", name)
+		case column != "" && (strings.EqualFold(name, column) || filled > 1 && l.repeatsHeadings(cells)):
+			err = errors.New("it has the headings again, but not the same: give all rows the same columns")
 		case column == "" && (filled > 1 || strings.ContainsAny(name, ";\t")):
 			err = errors.New("it has several columns: give the heading of the names with --column")
 		case name == "":
@@ -123,6 +135,18 @@ func (l *list) each(visit func(listRow) error) error {
 	return nil
 }
 
+// isComment reports whether a row looks like a comment, by the first of its filled cells.
+func (l *list) isComment(first string, filled int) bool {
+	return strings.HasPrefix(first, "#") && (l.column == "" || filled == 1 && len(l.headings) > 1 || !hashCell.MatchString(first))
+}
+
+// repeatsHeadings reports whether a row has nothing but headings.
+func (l *list) repeatsHeadings(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool {
+		return !slices.ContainsFunc(l.headings, func(heading string) bool { return strings.EqualFold(heading, cell) })
+	})
+}
+
 // ParseName reads one client's name. An accent has one spelling in it, so that revoke finds what enroll wrote.
 func ParseName(text string) (string, error) {
 	name := norm.NFC.String(text)
@@ -141,9 +165,13 @@ func trimAll(cells []string) []string {
 	return cells
 }
 
+func filledCells(row []string) []string {
+	return slices.DeleteFunc(slices.Clone(row), func(cell string) bool { return cell == "" })
+}
+
 func table(text []byte, separator rune) *csv.Reader {
 	rows := csv.NewReader(bytes.NewReader(text))
-	rows.Comma, rows.Comment, rows.FieldsPerRecord, rows.TrimLeadingSpace = separator, '#', -1, separator != '\t'
+	rows.Comma, rows.FieldsPerRecord, rows.TrimLeadingSpace = separator, -1, separator != '\t'
 	return rows
 }
 
@@ -154,8 +182,8 @@ func findColumn(text []byte, column string) (*list, error) {
 		text, skipped = text[len(line):], skipped+1
 		for _, separator := range ",;\t|" {
 			cells, _ := table(line, separator).Read() // A title need not be a well-formed row.
-			if at := slices.IndexFunc(trimAll(cells), func(cell string) bool { return strings.EqualFold(cell, column) }); at >= 0 {
-				return &list{column, cells, at, table(text, separator), skipped}, nil
+			if at := slices.IndexFunc(trimAll(cells), func(cell string) bool { return strings.EqualFold(cell, column) }); at >= 0 && !comment.Match(line) {
+				return &list{column, cells, at, table(comment.ReplaceAll(text, nil), separator), skipped}, nil
 			}
 		}
 	}

@@ -18,6 +18,9 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		{"Fleet \"north\", 2027\n\nsite;Host Name\n\"x;\ny\";a1\n;\nsite;Host Name\n;b2\n", "host name"},
 		{"site,name\nTotal,a1\nTotal,b2\n", "name"},
 		{"site\tname\n\ta1\nx, y\tb2\n", "name"},
+		{"store,name\n#1042,a1\n# the \"rest\", later\n\"#N/A\",b2\n", "name"},
+		{"#;note;name\n;#REF!;a1\n#Total;;\n#2;;b2\n", "name"},
+		{"name,site\na1,x\n#c3,x\nb2,x\n", "name"},
 	} {
 		if names, _, err := ParseNames([]byte(c.text), c.column); err != nil || strings.Join(names, " ") != "a1 b2" {
 			t.Errorf("%q gave %q, %v", c.text, names, err)
@@ -48,6 +51,10 @@ func TestUnclearListNamesLineAndCause(t *testing.T) {
 		{"a1\nb2\nTotal\n", "", "line 3: it looks like a row of totals"},
 		{"name,ports\na1,4\nTOTAL:,4\n", "name", "line 3: it looks like a row of totals"},
 		{"site,name\nx,a1\nGrand Total,1\n", "name", "line 3: it looks like a row of totals"},
+		{"site,name\nx,a1\n#ber,b2\n", "name", "line 3: it starts with # like a comment"},
+		{"name,site\na1,x\n#N/A,x\n", "name", `line 3: "#N/A" is not a name`},
+		{"name,site,ring\na1,x,1\nname,ring,site\nb2,1,x\n", "name", "line 3: it has the headings again"},
+		{"site,name\nx,a1\nname,site\nb2,x\n", "name", "line 3: it has the headings again"},
 		{"site,name\n", "host", `no line has the heading "host"`},
 	} {
 		_, _, err := ParseNames([]byte(c.text), c.column)

@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
@@ -56,7 +57,8 @@ func (s *Sender) checkPlan(request *pb.Request) *pb.Reply {
 // It is refused at a plan's first page already, so that it leaves none behind. An operator can only close the root, as an abort does.
 func (s *Sender) lacksRightToPlan(request *pb.Request) bool {
 	_, isRoot := proof.IsPlanRoot(request.Object)
-	_, _, _, isPage := proof.CutPlanPage(request.Object)
+	_, _, page, isPage := proof.CutPlanPage(request.Object)
+	isPage = isPage && !strings.HasPrefix(page, proof.WaveRecordMark) // Whoever may run a plan records its waves.
 	t := request.GetCommit()
 	plans := isRoot && (t != nil || request.GetResolve() != nil || request.TurnToken != 0) || isPage && t != nil && !seal.IsDeletion(t)
 	return plans && !s.Who.CanPlan() && s.Who.Role != pki.Operator

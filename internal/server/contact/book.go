@@ -134,14 +134,14 @@ func (b *Book) NoteWatch(c *session.Session, request *pb.Request) {
 
 // NotePoll records an agent that reads by datagram in place of a watch, as it does until its turn to connect has come.
 // The call has been admitted. The poll counts as a connection that the node has ended, which says nothing about the agent.
-// It names no place, so clones are found only once they have connected.
+// It names no place, so clones are found only once they have connected. Polls came with Level4.
 func (b *Book) NotePoll(who *pki.Identity, watch *pb.Watch) {
 	if !proof.IsReportMarker(watch.Agent) || !who.CanWrite(watch.Agent) {
 		return
 	}
 	key, now := keyOf(watch.Agent), b.Runtime.Elapsed()
 	v := &visit{
-		Arrival: session.Arrival{Opened: now}, name: strings.Clone(who.Name),
+		Arrival: session.Arrival{Opened: now, Level: pb.Level4}, name: strings.Clone(who.Name),
 		heard: now, ended: now, dismissed: true, heartbeat: time.Duration(watch.HeartbeatMs) * time.Millisecond, owesReport: watch.OwesReport,
 	}
 	b.mu.Lock()
@@ -275,7 +275,7 @@ func (b *Book) describe(index int, v visit) *pb.Sighting {
 	s := &pb.Sighting{
 		Index: uint32(index), Presence: pb.Contact_OFF, Name: v.name, Place: &pb.Place{Machine: v.Machine, Process: v.Process},
 		OpenedAgoMs: millis(now - v.Opened), HeardAgoMs: millis(now - v.heard), OverdueAfterMs: millis(overdue), ReadLate: b.MayBeStale(v.heard),
-		Stamp: uint32(v.heard%math.MaxUint32) + 1, Overlaps: v.overlaps, WatchedReport: v.watchedReport, OwesReport: v.owesReport,
+		Stamp: uint32(v.heard%math.MaxUint32) + 1, Overlaps: v.overlaps, WatchedReport: v.watchedReport, OwesReport: v.owesReport, Level: v.Level,
 	}
 	if v.Address != nil {
 		s.Address = v.Address.String()

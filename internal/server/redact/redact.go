@@ -68,6 +68,7 @@ func Report(contents []byte) []byte {
 	var report struct {
 		Format int    `json:"format"`
 		Object string `json:"object"`
+		Level  uint32 `json:"level,omitzero"`
 		outcome
 		Earlier []outcome `json:"earlier,omitzero"`
 	}

@@ -24,10 +24,12 @@ type Arrival struct {
 	Machine, Process uint64
 	Address          net.Addr // This is nil if the network has no addresses.
 	Opened           time.Duration
+	// Level is the feature level of the client's build.
+	Level uint32
 }
 
 func sourceOf(stream transport.Stream, hello *pb.Hello, now time.Duration) *Source {
-	o := &Source{Arrival: Arrival{Machine: hello.Place.GetMachine(), Process: hello.Place.GetProcess(), Opened: now}}
+	o := &Source{Arrival: Arrival{Machine: hello.Place.GetMachine(), Process: hello.Place.GetProcess(), Opened: now, Level: hello.Level}}
 	if conn, ok := stream.(net.Conn); ok {
 		o.Address = conn.RemoteAddr()
 	}

@@ -339,6 +339,7 @@ type Sighting struct {
 	Overlaps       []uint64               `protobuf:"fixed64,11,rep,packed,name=overlaps,proto3" json:"overlaps,omitempty"`                            // the machines and processes that an inquiry has found to run at once with this connection
 	WatchedReport  uint64                 `protobuf:"fixed64,12,opt,name=watched_report,json=watchedReport,proto3" json:"watched_report,omitempty"`    // the first 8 bytes, big-endian, of the hash after which the agent last watched its report; or 0
 	OwesReport     bool                   `protobuf:"varint,13,opt,name=owes_report,json=owesReport,proto3" json:"owes_report,omitempty"`              // as in the connection's last watch
+	Level          uint32                 `protobuf:"varint,14,opt,name=level,proto3" json:"level,omitempty"`                                          // as in the client's Hello, or the least that a poll needs; unset by nodes of release 0.6
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -462,6 +463,13 @@ func (x *Sighting) GetOwesReport() bool {
 		return x.OwesReport
 	}
 	return false
+}
+
+func (x *Sighting) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // SightingsCall asks one node about agents, or about the open connections of names.
@@ -799,7 +807,7 @@ const file_contacts_proto_rawDesc = "" +
 	"\x06ONLINE\x10\x01\x12\a\n" +
 	"\x03OFF\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\x10\n" +
-	"\fDISCONNECTED\x10\x04\"\xb8\x03\n" +
+	"\fDISCONNECTED\x10\x04\"\xce\x03\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x128\n" +
 	"\bpresence\x18\x02 \x01(\x0e2\x1c.ledgerlock.Contact.PresenceR\bpresence\x12\x12\n" +
@@ -816,7 +824,8 @@ const file_contacts_proto_rawDesc = "" +
 	"\boverlaps\x18\v \x03(\x06R\boverlaps\x12%\n" +
 	"\x0ewatched_report\x18\f \x01(\x06R\rwatchedReport\x12\x1f\n" +
 	"\vowes_report\x18\r \x01(\bR\n" +
-	"owesReport\"\xa1\x01\n" +
+	"owesReport\x12\x14\n" +
+	"\x05level\x18\x0e \x01(\rR\x05level\"\xa1\x01\n" +
 	"\rSightingsCall\x12\x16\n" +
 	"\x06agents\x18\x01 \x01(\fR\x06agents\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12/\n" +

@@ -59,6 +59,9 @@ func PlanNamesOf(prefix string, id ID) string {
 // WavesMark follows a plan's name in that of the object on which a run closes its ID, if it goes in waves that the plan lacks.
 const WavesMark = "waves"
 
+// WaveRecordMark follows a plan's name in that of a record of its waves, before the record's number.
+const WaveRecordMark = "w"
+
 // AbortMark follows a plan's name in those of the objects on which an abort closes its ID. A number may follow it.
 const AbortMark = "aborted"
 

@@ -109,6 +109,7 @@ func TestAWaveWaitsForAnAgentsFirstReport(t *testing.T) {
 	marker := w.marker(report, name)
 	w.agents.putTo(fleet.ReportMarker(report, name), marker)
 	w.agents.putTo(fleet.ReportMarker(name+"/forged", name), marker)
+	w.agents.putTo(fleet.ReportMarker(name+"/status", name), w.marker(name+"/status", name))
 	running := w.newClient().rollout(w.plan)
 	w.report(0, fleet.Applied)
 	w.ends(running, "1 committed, 1 applied, 0 failed, 1 silent, stopped: silent")

@@ -2,12 +2,15 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -89,5 +92,124 @@ func TestAnApplianceWithoutAVersionIsWaiting(t *testing.T) {
 	f.admin.putTo(configOf(0), "old")
 	get(f.admin, func(ctx context.Context) (ledgerlock.Verdict, error) { return f.admin.Delete(ctx, configOf(4)) })
 	f.RunFor(time.Second)
-	f.statesAre("current current waiting current")
+	f.statesAre("current current waiting current waiting")
+}
+
+func TestTheMarkerOfADeletedObjectCountsOnlyWhileItsAgentIsOnline(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
+	for _, object := range []string{configOf(1), "fleet/a1/status"} {
+		get(f.admin, func(ctx context.Context) (ledgerlock.Verdict, error) { return f.admin.Delete(ctx, object) })
+		f.statesAre("current waiting")
+	}
+	f.agents[1].Kill()
+	f.RunFor(overdue)
+	f.statesAre("current")
+}
+
+func TestAnAgentThatHasMovedToAnotherObjectIsCountedOnce(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies)
+	f.startAgentAt(f.newPlace(), 0, "status2", rollouts.Applies)
+	f.agents[0].Kill()
+	elsewhere := fleet.AddToReport(nil, "elsewhere", fleet.Outcome{Status: fleet.Applied, Version: 1, ID: f.newID(), Hash: ledgerlock.Hash{1}})
+	f.writerNamed("a0", "fleet/a0/").putTo("fleet/a0/status", string(elsewhere))
+	f.RunFor(overdue)
+	f.contactsAre("online")
+}
+
+func TestAWriterThatTakesAReportOverPassesNoWave(t *testing.T) {
+	for report, shown := range map[string]string{"fleet/a0/status": "silent:foreign_report pending", "fleet/a0/other": "silent pending"} {
+		f := newFleetRig(t, rollouts.IsCutOff, rollouts.Applies)
+		f.setWaves("1,100%")
+		f.plan.MaxSilent = new(5)
+		f.runs(ledgerlock.StoppedSilent, "silent pending")
+		ci, w := f.writerNamed("ci", "fleet/"), &waveRig{cluster: f.cluster, agents: f.admin}
+		head := get(ci, func(ctx context.Context) (ledgerlock.Head, error) { return ci.Head(ctx, configOf(0)) })
+		ci.putTo(fleet.ReportMarker(report, configOf(0)), w.marker(report, configOf(0)))
+		ci.putTo(report, string(fleet.AddToReport(nil, configOf(0), fleet.Outcome{Status: fleet.Applied, Version: head.Version, ID: f.plan.ID, Hash: head.Hash})))
+		must.Equal(t, f.finish(f.startRun(f.operator())).Stopped, ledgerlock.StoppedSilent)
+		f.shows(shown)
+	}
+}
+
+// reportAsOld writes a report on an object's head as releases up to 0.6 do, which state no level.
+func (w *waveRig) reportAsOld(i int, o fleet.Outcome) {
+	name := w.plan.Objects[i]
+	head := get(w.agents, func(ctx context.Context) (ledgerlock.Head, error) { return w.agents.Head(ctx, name) })
+	o.Version, o.Hash, o.ID = head.Version, head.Hash, w.plan.ID
+	w.agents.putTo(fleet.ReportMarker(name+"/status", name), w.marker(name+"/status", name))
+	w.agents.putTo(name+"/status", string(must.Get(json.Marshal(fleet.AgentReport{Format: 1, Object: name, Outcome: o}))))
+}
+
+func (w *waveRig) vouchForAgents() {
+	w.label(labelled(applianceID.Name, fleet.VouchKey+"="+fleet.VouchValue))
+}
+
+func TestNoEnvelopeGoesToAnAgentThatMayNotOpenIt(t *testing.T) {
+	for _, mend := range []func(*waveRig){(*waveRig).vouchForAgents, func(w *waveRig) {
+		name := w.plan.Objects[1]
+		old := get(w.agents, func(ctx context.Context) (ledgerlock.Value, error) { return w.agents.Get(ctx, name+"/status") })
+		w.agents.putTo(name+"/status", string(fleet.SetStanding(old.Contents, name, fleet.Standing{Applied: 1})))
+	}} {
+		w := newWaveRig(t, 2)
+		w.reportAsOld(1, fleet.Outcome{Status: fleet.Applied})
+		w.plan.Waves, w.plan.Contents = nil, envelope.Approved([]byte("approval"), []byte("new"))
+		admin := w.newClientOn(adminID, w.NewDisk("state"))
+		_, err := admin.rollout(w.plan).wait()
+		must.Equal(t, errors.Is(err, ledgerlock.ErrOldAgent), true)
+		must.Equal(t, w.committed(), 0)
+		mend(w)
+		must.Equal(t, must.Get(admin.rollout(w.plan).wait()).Committed, 2)
+	}
+}
+
+func TestAnOldAgentsSuccessDuringATrialPassesNoWave(t *testing.T) {
+	const silent, applied = "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent", "1 committed, 1 applied, 0 failed, 0 silent, stopped: "
+	for before, want := range map[fleet.Outcome]string{
+		{Status: fleet.Confirming}: silent, {Status: fleet.Confirming, ConfirmWithin: 1}: applied, {Status: fleet.Applied}: applied,
+	} {
+		w := newWaveRig(t, 1)
+		admin := w.newClientOn(adminID, w.NewDisk("state"))
+		w.ends(admin.rollout(w.plan), silent)
+		w.reportAsOld(0, before)
+		w.reportAsOld(0, fleet.Outcome{Status: fleet.Applied})
+		w.ends(admin.rollout(w.plan), want)
+		w.vouchForAgents()
+		w.ends(admin.rollout(w.plan), applied)
+	}
+}
+
+func TestAWriterWithoutTheRightToPlanRunsAPlanInWaves(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Applies)
+	f.storePlan()
+	deploy := f.newClientOn(pki.Identity{Role: pki.Client, Name: "deploy", Write: []string{"fleet/"}}, f.NewDisk("state"))
+	f.ends(f.startRun(deploy), "3 committed, 0 failed, 0 silent, stopped: ")
+}
+
+func TestASurveyKeepsStoppedRolloutsAndTheTimeThatAnApplianceFellBehind(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsCutOff)
+	var memory ledgerlock.FleetMemory
+	survey := func() (states string, since time.Time) {
+		q := ledgerlock.FleetQuery{Prefix: "fleet/a0/", Memory: &memory, MaxRollouts: 1, Rollouts: func(all []ledgerlock.BegunRollout) {
+			for _, r := range all {
+				states += " " + string(r.State)
+			}
+		}}
+		get(f.admin, func(ctx context.Context) (any, error) {
+			return nil, f.admin.FleetStatus(ctx, q, func(a ledgerlock.Appliance) { since = a.Since })
+		})
+		return states, since
+	}
+	f.runs(ledgerlock.StoppedSilent, "silent")
+	_, first := survey()
+	stopped := f.plan.ID
+	f.plan.ID, f.plan.Waves = f.newID(), nil
+	f.finish(f.startRun(f.admin))
+	states, since := survey()
+	must.Equal(t, states, " finished stopped")
+	must.Equal(t, since.Equal(first), true)
+	get(f.admin, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return f.admin.AbortRollout(ctx, ledgerlock.RolloutQuery{ID: stopped})
+	})
+	states, _ = survey()
+	must.Equal(t, states, " finished")
 }
