@@ -25,4 +25,4 @@ That needs Linux, and the same root directory in both processes, as [the manual]
 
 ## Cost
 
-A client with writes under way holds one more file.
+A process with writes under way holds one more file.

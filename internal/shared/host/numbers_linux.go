@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"io"
@@ -31,40 +32,89 @@ func (d osDir) LockFileID(beside string) uint64 {
 }
 
 // A path's tag is a shared lock on one byte of the root directory, which is the only one on the way that nobody can move.
-// The high bits of the offset are the path's hash, and the low ones are the tag. Such a lock keeps nobody from anything.
+// The high bits of the offset are the path's hash, and the low ones are twice the tag, since the system joins locks that touch.
+// Such a lock keeps nobody from anything.
 const (
-	tagBits = 24
+	tagOffsetBits = 25
 	// maxPathTags bounds the work that the locks of other programs can cause.
 	maxPathTags = 64
 )
 
-// openTags returns the root directory, and the offset of the path's tag 0.
-func (d osDir) openTags() (root osFile, base int64, _ error) {
+// ownTags has this process's tags, which share one file however many directories it has.
+var ownTags struct {
+	mu     sync.Mutex
+	root   *os.File      // This is open while there are any.
+	counts map[int64]int // These are keyed by offset.
+}
+
+// firstTag returns the offset of the path's tag 0.
+func (d osDir) firstTag() (int64, error) {
 	path, err := filepath.Abs(string(d))
-	if err != nil {
-		return root, 0, err
-	}
+	return int64(hashOf(path) << (tagOffsetBits + 2) >> 2), err
+}
+
+func openRoot() (*os.File, error) {
 	fd, err := unix.Open("/", unix.O_RDONLY|unix.O_CLOEXEC, 0) // os.Open would try to poll it, in four more system calls.
 	if err != nil {
-		return root, 0, err
+		return nil, err
 	}
-	return osFile{os.NewFile(uintptr(fd), "/")}, int64(hashOf(path) << (tagBits + 2) >> 2), nil
+	return os.NewFile(uintptr(fd), "/"), nil
 }
 
 func (d osDir) TagPath(tag uint32) io.Closer {
-	root, base, err := d.openTags()
+	first, err := d.firstTag()
 	if err != nil {
 		return nil
 	}
-	if root.lockBytes(base+int64(tag), 1, false) != nil {
-		_ = root.Close() // It was only read.
+	ownTags.mu.Lock()
+	defer ownTags.mu.Unlock()
+	if ownTags.root == nil {
+		ownTags.root, err = openRoot()
+		ownTags.counts = map[int64]int{}
+	}
+	if err != nil {
 		return nil
 	}
-	return root
+	held := heldTag(first + 2*int64(tag))
+	ownTags.counts[int64(held)]++
+	if (osFile{ownTags.root}).lockBytes(int64(held), 1, false) != nil {
+		_ = held.release() // It has no lock to keep.
+		return nil
+	}
+	return held
+}
+
+// heldTag is an offset. It must be closed only once.
+type heldTag int64
+
+func (t heldTag) Close() error {
+	ownTags.mu.Lock()
+	defer ownTags.mu.Unlock()
+	return t.release()
+}
+
+func (t heldTag) release() error {
+	offset, root := int64(t), ownTags.root
+	ownTags.counts[offset]--
+	if ownTags.counts[offset] > 0 {
+		return nil
+	}
+	delete(ownTags.counts, offset)
+	// Closing would not be enough, while a child that has yet to run its program has the file too.
+	err := unix.FcntlFlock(root.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: offset, Len: 1})
+	if len(ownTags.counts) > 0 {
+		return err
+	}
+	ownTags.root = nil
+	return errors.Join(err, root.Close())
 }
 
 func (d osDir) PathTags() (tags []uint32) {
-	root, base, err := d.openTags()
+	first, err := d.firstTag()
+	if err != nil {
+		return nil
+	}
+	root, err := openRoot() // The file of this process's own tags would not see those.
 	if err != nil {
 		return nil
 	}
@@ -77,11 +127,11 @@ func (d osDir) PathTags() (tags []uint32) {
 			return
 		}
 		if lock.Type != unix.F_UNLCK && lock.Len == 1 {
-			tags = append(tags, uint32(lock.Start-base))
+			tags = append(tags, uint32((lock.Start-first)/2))
 			search(from, lock.Start)
 			search(lock.Start+1, end)
 		}
 	}
-	search(base, base+1<<tagBits)
+	search(first, first+1<<tagOffsetBits)
 	return tags
 }
