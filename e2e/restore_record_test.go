@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,3 +100,22 @@ func TestARestoreThatCannotWriteTheRecordLeavesTheOldClusterAsItWas(t *testing.T
 	c.each(c.Nodes(), c.restart)
 	admin.holds("config", "after the backup")
 }
+
+// The later backup's mark is of a series that the first restore knew nothing of, so that one's record looks like an old copy.
+func TestARestoreWithoutItsRecordFindsAClusterThatAnotherHasMadeInThatPlace(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin := c.admin()
+	earlier := c.restoreArgs()
+	for range 2 {
+		admin.run(ok, "record", "restart", "--force")
+	}
+	later := c.restoreArgs()
+	c.each(c.Machines(), c.PowerOff)
+	c.loseRecord()
+	admin.restored(slices.Concat(sourceIn(earlier), []string{recordIsLost})...)
+	admin.run(failed, append(later, oldClusterIsOff, recordIsLost)...).says("machines of the old cluster still run")
+}
+
+// sourceIn returns the flags that name the source and its root keys, of those that restoreArgs has returned.
+func sourceIn(restore []string) []string { return restore[1:slices.Index(restore, "--dir")] }

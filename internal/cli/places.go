@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -42,10 +41,6 @@ func NewBackupAt(ctx context.Context, where string, timeout time.Duration) (back
 	return backup.InDir(dir), err
 }
 
-// A path such as gs://bucket/monday is valid, and leads to a local directory named "gs:". Nobody means that,
-// even if it was pasted after a space, or a tool that cleans paths has dropped a slash.
-var urlScheme = regexp.MustCompile(`(?i)^\s*([a-z][a-z0-9+.-]+:/|s3:)`)
-
 // These are what a command's usage calls an argument, or the value of a flag, that is a local path, and one that may also be a bucket.
 var (
 	pathNames  = []string{"file", "path", "dir", "directory", "folder"}
@@ -56,11 +51,14 @@ var (
 func refuseURLs(cmd *cobra.Command, args []string) (err error) {
 	check := func(name, value string) {
 		switch name = strings.ToLower(strings.Trim(name, "{[.]}")); {
-		case err != nil || !urlScheme.MatchString(value):
+		case err != nil:
+		case slices.Contains(placeNames, name) && place.LooksUnexpanded(value):
+			err = UsageErrorf("%s begins with a ~, which only a shell replaces: write the whole path", Quote(value))
+		case !place.LooksRemote(value):
 		case slices.Contains(pathNames, name):
-			err = UsageErrorf("%s is a URL, but this must be a local path", Quote(value))
+			err = UsageErrorf("%s is a URL or another machine's path, but this must be a local path", Quote(value))
 		case slices.Contains(placeNames, name) && !place.IsBucket(value):
-			err = UsageErrorf("%s is a URL, but a backup is in a local directory or at s3://bucket/prefix", Quote(value))
+			err = UsageErrorf("%s is a URL or another machine's path, but a backup is in a local directory or at s3://bucket/prefix", Quote(value))
 		}
 	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {

@@ -18,10 +18,12 @@ Two admins restored after the loss of a site, each with `--record-is-lost` and t
 
 `Begin` goes on from the listing of the plan's own reading. Two sources may name different series, so it creates the first entry of every series on the way to its own, and two admins meet at the first. `record restart` does the same.
 
+A finished restore whose series is below another source's mark looks like an old copy of the record. So a restore reads such a remnant too. It looks for its machines, names its cluster, and keeps its revocations.
+
 ## Test
 
-`rescue.TestOfTwoRestoresThatEachFindTheRecordLostOneServes`.
+`rescue.TestOfTwoRestoresThatEachFindTheRecordLostOneServes` and `e2e.TestARestoreWithoutItsRecordFindsAClusterThatAnotherHasMadeInThatPlace`.
 
 ## Cost
 
-A record that is begun again in an empty place has one more object for each earlier series. Restores that name different places still share nothing. Nor does one see a finished restore whose series is below its source's mark, since that looks like an old copy.
+A record that is begun again in an empty place has one more object for each earlier series. Restores that name different places still share nothing.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"time"
 
@@ -67,9 +66,6 @@ func placeOf(admin *profile.Profile, m *pb.ClusterMap) string {
 	return m.RecordPlace()
 }
 
-// otherURL matches what looks like a URL, and would be taken for a local directory.
-var otherURL = regexp.MustCompile(`(?i)^\s*([a-z][a-z0-9+.-]+:/|s3:)`)
-
 // Resolve checks a place as an admin has written it, and returns it as a map names it. It fails with ErrUnnamed for the empty one.
 func Resolve(where string) (string, error) {
 	switch {
@@ -79,8 +75,10 @@ func Resolve(where string) (string, error) {
 		return "", fmt.Errorf("the record's place has %d bytes, over the limit of %d", len(where), maxPlace)
 	case place.IsBucket(where):
 		return strings.TrimRight(where, "/"), nil
-	case otherURL.MatchString(where):
-		return "", fmt.Errorf("%q is a URL, but the record is in a directory or at s3://bucket/prefix", where)
+	case place.LooksRemote(where):
+		return "", fmt.Errorf("%q is a URL or another machine's path, but the record is in a directory that is mounted here, or at s3://bucket/prefix", where)
+	case place.LooksUnexpanded(where):
+		return "", fmt.Errorf("the record's place %q begins with a ~, which only a shell replaces: write the whole path", where)
 	}
 	return host.Abs(where)
 }

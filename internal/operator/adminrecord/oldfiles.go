@@ -12,10 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -69,7 +67,7 @@ func ReadOldFiles(admin *profile.Profile) (*OldFiles, error) {
 		return nil, err
 	}
 	for _, neighbour := range neighbours {
-		if strings.HasSuffix(neighbour.Name(), oldRootNote) {
+		if strings.HasSuffix(neighbour.Name(), oldRootNote) && !neighbour.IsDir() {
 			paths = append(paths, filepath.Join(home, neighbour.Name()))
 		}
 	}
@@ -125,11 +123,14 @@ func (o *OldFiles) take(suffix string, data []byte, tag string) (own bool, err e
 
 // takeRootNote keeps the key of the newest note, whether its change was finished or only asked for.
 func (o *OldFiles) takeRootNote(fields []string, tag string) (own bool, _ error) {
+	if len(fields) == 0 || fields[0] != tag { // It is another cluster's, or the admin's own file, such as a root key itself.
+		return false, nil
+	}
 	if len(fields) < 3 {
-		return false, errors.New("it is not a note of a root key")
+		return false, errors.New("the note of a root key is cut short")
 	}
 	at, err := time.Parse(time.RFC3339Nano, fields[2])
-	if err != nil || fields[0] != tag {
+	if err != nil {
 		return false, err
 	}
 	if !at.Before(o.rootKeyAt) {
@@ -232,36 +233,6 @@ func (k *Keeper) importOldFiles(ctx context.Context, r *Record) (found bool, _ e
 	}
 	_ = o.putAside(r) // Files that stay are known by their digest.
 	return true, nil
-}
-
-// keepOldFiles stands in for the record until an upgrade is finished, since the cluster may go back to release 0.5 until then.
-// It gives the cluster the enrolments that were made offline, and brings the first admin's copy of the access log up to date.
-func (k *Keeper) keepOldFiles(ctx context.Context) error {
-	if k.Admin.Path == "" || !k.Admin.Credentials.Identity.FirstAdmin() {
-		return nil
-	}
-	dir, lock, err := LockRegisterDir(ctx, k.Admin)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) { // Release 0.5 did without the copy then, too.
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer lock.Close()
-	o, err := ReadOldFiles(k.Admin)
-	if err == nil {
-		err = k.sendLacking(ctx, o.entry.OldFiles.OtherChanges)
-	}
-	if err != nil {
-		return err
-	}
-	log, err := k.readLog(ctx, o.log)
-	if errors.Is(err, link.ErrOtherLog) {
-		log, err = k.takeOver(ctx, o.log)
-	}
-	if err != nil {
-		return err
-	}
-	return register.WriteFile(dir, k.Admin.Credentials.CA.FileTag()+oldLog, log)
 }
 
 // LockRegisterDir waits for the lock of ca.register/ beside a profile, and makes that if need be.

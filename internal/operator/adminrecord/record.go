@@ -273,6 +273,13 @@ func (r *Record) Read(ctx context.Context) (*State, error) {
 	return r.readUpTo(ctx, last)
 }
 
+// ReadUnmarked is Read for whatever the place has, even if that lacks the required marks. It must not be taken for the whole record.
+func (r *Record) ReadUnmarked(ctx context.Context) (*State, error) {
+	unmarked := *r
+	unmarked.seen = nil
+	return unmarked.Read(ctx)
+}
+
 // readUpTo is Read for the entries in this place, of which the last has been read.
 func (r *Record) readUpTo(ctx context.Context, last *Entry) (*State, error) {
 	entries := make([]*Entry, last.Number)

@@ -381,3 +381,20 @@ func TestWhateverIsWrittenInADirectoryHasItsPermissions(t *testing.T) {
 		must.Equal(t, fmt.Sprint(found), fmt.Sprint([]fs.FileMode{folder, folder, folder, folder, entry, entry}))
 	}
 }
+
+func TestAPlaceOnAnotherMachineIsNotTakenForALocalDirectory(t *testing.T) {
+	for _, where := range []string{"admin@nas:/srv/record", "admin@nas:record", "10.1.0.9:/srv/record", "[fd00::9]:/srv/record", "nas:/srv", "gs://bucket", "~/record"} {
+		_, err := Resolve(where)
+		must.Fail(t, err, where)
+	}
+	for _, where := range []string{"record", "/srv/a:/b", "record-2027-01-10T17:38:46Z", "./~"} {
+		must.Get(Resolve(where))
+	}
+}
+
+func TestAFileThatIsNamedLikeANoteOfARootKeyIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(os.WriteFile(filepath.Join(dir, "2027"+oldRootNote), []byte("c2VjcmV0 21fd92e4c56d\n"), 0o600))
+	old := must.Get(ReadOldFiles(&profile.Profile{Path: filepath.Join(dir, profile.AdminFile), Credentials: newScene(t).first}))
+	must.Equal(t, len(old.Paths), 0)
+}

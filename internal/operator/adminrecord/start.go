@@ -80,9 +80,6 @@ func (k *Keeper) Upgrade(ctx context.Context, given string, useLevel func() erro
 	}
 	r, err := k.choose(ctx, m, given)
 	if err == nil {
-		err = k.keepOldFiles(ctx)
-	}
-	if err == nil {
 		err = useLevel()
 	}
 	if err != nil {

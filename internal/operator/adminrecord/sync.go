@@ -104,8 +104,6 @@ func (k *Keeper) Add(ctx context.Context, e *pb.RecordEntry) error {
 	switch {
 	case err != nil:
 		return err
-	case m.LevelInUse() < pb.Level4:
-		return k.keepOldFiles(ctx)
 	case m.RecordPlace() == "":
 		return errUnfinished
 	}

@@ -134,6 +134,9 @@ func (r *Restore) lookAround(ctx context.Context) error {
 		return err
 	}
 	r.places = append(rescue.Places(r.Evidence.Source, r.Evidence.Record), r.options.OldAddresses)
+	if r.Evidence.Remnant != nil {
+		r.places = append(r.places, rescue.Places(r.Evidence.Source, r.Evidence.Remnant)...)
+	}
 	return r.lookForOld(ctx)
 }
 
@@ -192,6 +195,10 @@ func (r *Restore) readRecord(ctx context.Context) error {
 	}
 	if (r.record == nil || !r.record.Listed()) && !o.Rehearsal && (!named || o.RecordIsLost) { // It could not be begun there.
 		return e.RecordFailure
+	}
+	e.Remnant = nil
+	if errors.Is(e.RecordFailure, adminrecord.ErrShort) {
+		e.Remnant, _ = r.record.ReadUnmarked(ctx) // One that fails for another reason too is as good as lost.
 	}
 	if e.RecordFailure != nil {
 		e.Record, _ = adminrecord.Fold(nil) // No entries can't fail.

@@ -49,6 +49,12 @@ func (t checkedReplies) RoundTrip(request *http.Request) (*http.Response, error)
 
 func succeeded(reply *http.Response) bool { return reply.StatusCode < http.StatusMultipleChoices }
 
+// isPage reports whether a successful reply is a web page. Nothing is stored with that type, but some servers give it to every empty reply.
+func isPage(request *http.Request, reply *http.Response, body []byte) bool {
+	reads := request.Method == http.MethodGet || request.Method == http.MethodHead
+	return strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html") && (reads || len(body) > 0)
+}
+
 // checkForm requires what S3 puts in each reply from which a caller concludes what the bucket has.
 // The 404 of a HEAD has no body, so nothing may take that for an absence.
 func checkForm(request *http.Request, reply *http.Response, body []byte) error {
@@ -64,7 +70,7 @@ func checkForm(request *http.Request, reply *http.Response, body []byte) error {
 			return errors.New("it does not say what is missing")
 		}
 	case !succeeded(reply):
-	case strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html"): // Nothing is stored with that type.
+	case isPage(request, reply, body):
 		return errors.New("it is a web page")
 	case request.URL.Query().Has("list-type"):
 		if !is("ListBucketResult") || document.IsTruncated == nil {

@@ -37,6 +37,8 @@ type Evidence struct {
 	// Record has the admin's old files applied. It has no Head if none could be read, and RecordFailure then says why.
 	Record        *adminrecord.State
 	RecordFailure error
+	// Remnant is nil, or what the place has in place of a record that lacks the source's mark. Another restore may have begun that.
+	Remnant *adminrecord.State
 	// RecordPlace is where the record is, or will be begun.
 	RecordPlace string
 	// RecordNamed says that the admin's imported files lead to a record, even if the source names none.
@@ -190,7 +192,12 @@ func (d *decision) mergeAccess() (err error) {
 	if len(d.served.Log) == 0 && m.LevelInUse() < pb.Level2 && d.Record.HasLaterSettings(m) {
 		carrySettings(m, d.Record.OldSettings)
 	}
-	if d.Access, err = MergeAccess(d.Backup, d.SourceLog, d.served.Log, d.Record.Outside, d.served.Found...); err != nil {
+	found := d.served.Found
+	if d.Remnant != nil {
+		left := d.Remnant.Served().Log
+		found = slices.Concat(found, left[shared(d.SourceLog, left):])
+	}
+	if d.Access, err = MergeAccess(d.Backup, d.SourceLog, d.served.Log, d.Record.Outside, found...); err != nil {
 		return err
 	}
 	if d.Access.Table.Replaced(d.Issuer.CA) && !d.Rehearsal && !d.UseReplacedCA {

@@ -88,6 +88,9 @@ func (d *decision) planEnding() error {
 			strings.Join(d.Old.Running, ", "))
 	}
 	maps := knownMachines(d.Source, d.Record)
+	if left := d.Remnant; left != nil && left.Serving != "" && left.Serving != d.Source.Map.RestoreTag() {
+		d.Rivals = append(d.Rivals, left.Serving)
+	}
 	for _, m := range maps {
 		d.Unreached = append(d.Unreached, d.Old.Unreached(m)...)
 		d.Forgetful = append(d.Forgetful, d.Old.Forgetful(m)...)

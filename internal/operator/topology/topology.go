@@ -112,7 +112,7 @@ func loadWith(path string, complete func(*Topology) error) (*Topology, error) {
 	if err = profile.DecodeTOML(data, t); err == nil {
 		err = complete(t)
 	}
-	if t.Record != "" && !filepath.IsAbs(t.Record) && !strings.Contains(t.Record, ":") {
+	if t.Record != "" && !filepath.IsAbs(t.Record) && !strings.Contains(t.Record, ":") && !strings.HasPrefix(t.Record, "~") {
 		t.Record = filepath.Dir(path) + string(filepath.Separator) + t.Record
 	}
 	if fault, ok := errors.AsType[*fieldError](err); ok {
