@@ -148,7 +148,7 @@ func TestAHeadThatCannotBePutBackCostsNoOtherObject(t *testing.T) {
 	admin.run(ok, append(monday, "--confirm", admin.token(monday...))...)
 
 	tuesday = append(tuesday, oldClusterIsOff)
-	admin.run(failed, tuesday...).says("NO HEAD: the last versions of", "config")
+	admin.run(failed, tuesday...).says("NO HEAD: for", "config")
 	admin.restoresDoubting(tuesday, "config").holds("other", "intact")
 }
 

@@ -45,7 +45,7 @@ func describeDoubts(r *deploy.Restore, uncuttable []string) (text string) {
 			r.Backup.Parts[s.Part].Shard.Id, s.Earliest.Index, s.Earliest.Shard)
 	}
 	if len(uncuttable) > 0 {
-		text += fmt.Sprintf("\nNO HEAD: the last versions of %s were given up, and a retention has dropped those before. Reading one fails as damaged until its next commit. --json lists them all.",
+		text += fmt.Sprintf("\nNO HEAD: for %s, the last versions were given up, and a retention has dropped the one before. Reading one fails as damaged until its next commit. --json lists them all.",
 			cli.SomeOf(uncuttable))
 	}
 	for _, s := range r.Doubted {

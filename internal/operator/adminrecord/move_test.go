@@ -30,24 +30,38 @@ func (d *smallDisk) Create(ctx context.Context, name string, fill func(io.Writer
 	return d.Store.Create(ctx, name, fill)
 }
 
+const plenty = 1000
+
+type disks map[string]*smallDisk
+
+// newDisks returns the scene's place, as old, and two empty ones.
+func newDisks(s *scene) disks {
+	all := disks{"old": {Store: s.store}, "small": {Store: memstore.New()}, "third": {Store: memstore.New()}}
+	for name, disk := range all {
+		disk.name = name
+		disk.room.Store(plenty)
+	}
+	return all
+}
+
+func (d disks) open(s *scene, where string) *Record {
+	return must.Get(In(func(where string) (blob.Store, error) { return d[where], nil }, where, s.first))
+}
+
+func (d disks) move(s *scene, from, to string) error {
+	return new(Keeper).moveEntries(s.Context(), new(pb.ClusterMap), d.open(s, from), d.open(s, to))
+}
+
 func TestWhereverAMoveStopsTheRecordIsReadWithNoCluster(t *testing.T) {
-	const entries, plenty = 6, 1000
+	const entries = 6
 	for room := range int64(entries + 2) {
 		s := newScene(t)
 		for range entries - 1 {
 			s.add(s.first, new(pb.RecordEntry))
 		}
-		disks := map[string]*smallDisk{"old": {Store: s.store}, "small": {Store: memstore.New()}, "third": {Store: memstore.New()}}
-		for name, disk := range disks {
-			disk.name = name
-			disk.room.Store(plenty)
-		}
-		at := func(where string) *Record {
-			return must.Get(In(func(where string) (blob.Store, error) { return disks[where], nil }, where, s.first))
-		}
-		move := func(to string) error {
-			return new(Keeper).moveEntries(t.Context(), new(pb.ClusterMap), at("old"), at(to))
-		}
+		disks := newDisks(s)
+		at := func(where string) *Record { return disks.open(s, where) }
+		move := func(to string) error { return disks.move(s, "old", to) }
 		disks["small"].room.Store(room)
 		is(t, move("small"), ErrUnreachable)
 
@@ -60,5 +74,20 @@ func TestWhereverAMoveStopsTheRecordIsReadWithNoCluster(t *testing.T) {
 		}
 		disks["small"].room.Store(plenty)
 		must.Equal(t, must.Get(at("old").Read(t.Context())).Head.Number >= entries+2, true)
+	}
+}
+
+func TestAnEarlierPlaceNeverPassesForTheRecordWhileThatMovesBack(t *testing.T) {
+	for room := range int64(4) {
+		s := newScene(t)
+		disks := newDisks(s)
+		must.Do(disks.move(s, "old", "third"))
+		for range 3 {
+			must.Get(disks.open(s, "third").Append(t.Context(), "", new(pb.RecordEntry)))
+		}
+		disks["old"].room.Store(room)
+		is(t, disks.move(s, "third", "old"), ErrUnreachable)
+		_, err := disks.open(s, "old").Head(t.Context())
+		is(t, err, ErrShort)
 	}
 }
