@@ -407,7 +407,7 @@ func (w world) checkSettings(plan *RestorePlan) string {
 	case m.Settings.HistoryRetentionMs != 100+int64(w.changes):
 		return fmt.Sprint("it goes back to the retention ", m.Settings.HistoryRetentionMs)
 	case !slices.Equal(m.Value(pb.QuotaPrefix), []byte{w.changes}):
-		return fmt.Sprint("it goes back to the quota ", m.Value(pb.QuotaPrefix))
+		return fmt.Sprintf("it goes back to the quota %x", m.Value(pb.QuotaPrefix))
 	}
 	return ""
 }

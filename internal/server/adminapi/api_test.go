@@ -101,7 +101,7 @@ func TestASplitIsRefusedOnlyIfANodeIsKnownToLackRoom(t *testing.T) {
 
 func TestChangesForTheRecordAreSentOnlyOnceTheirMapIsAnchored(t *testing.T) {
 	envtest.Run(t, func(r *envtest.Rig) {
-		r.Env.Map = func() *pb.ClusterMap { return &pb.ClusterMap{Version: 7} }
+		r.Map = func() *pb.ClusterMap { return &pb.ClusterMap{Version: 7} }
 		issuer := must.Get(pki.NewIssuer(time.Now()))
 		own := must.Get(issuer.Issue(pki.Identity{Role: pki.Node, Name: "node"}, time.Now()))
 		f := &fakeCluster{anchoredMap: 6}
