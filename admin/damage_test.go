@@ -22,12 +22,13 @@ func TestADamagedStoreIsAProblemThoughItsReplicaHasJoined(t *testing.T) {
 }
 
 func TestDamagedContentsAreAProblemEvenOnceEveryNodeHasBeenAsked(t *testing.T) {
-	for seeking, problems := range map[bool]int{true: 2, false: 1} {
+	for seeking, problem := range map[bool]string{true: "has yet to hear from a node", false: "no peer could supply"} {
 		status := Status{Shards: []ShardStatus{shardStatus(&pb.ClusterStatus{
 			Map:    &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1, Name: "node-1"}}},
 			Shards: []*pb.ShardStatus{{Id: 1, Serving: true}},
 			Nodes:  []*pb.NodeStatus{{Id: 1, Replicas: []*pb.ReplicaStatus{{Shard: 1, Joined: true, Store: &pb.StoreStatus{Unmended: 2, Seeking: seeking}}}}},
 		}, &pb.ShardInfo{Id: 1, Members: []*pb.Member{{Node: 1}}})}}
-		must.Equal(t, len(status.Problems()), problems)
+		must.Equal(t, len(status.Problems()), 1)
+		must.Equal(t, strings.Contains(status.Problems()[0], problem), true)
 	}
 }

@@ -127,7 +127,7 @@ type ReplicaStatus struct {
 	CopiedBytes *uint64 `json:"copied_bytes,omitempty"`
 	// Damage is what its store has been found to have, while the replica goes on until it can be rebuilt.
 	Damage string `json:"damage,omitempty"`
-	// DamagedVersions counts the versions whose contents it can't read, and that no peer could supply.
+	// DamagedVersions counts the versions whose contents it can't read, and that no peer has supplied so far.
 	DamagedVersions uint64 `json:"damaged_versions,omitempty"`
 	// Seeking is set while it has damaged contents, and some node that may have the last copy has yet to be asked.
 	Seeking bool `json:"seeking,omitempty"`
@@ -182,7 +182,7 @@ func (s *Status) findings(doubts bool) (problems []string) {
 			add(!r.Joined, name+" on "+r.Node, cmp.Or(r.Problem, "not joined"))
 			add(r.Joined && r.Damage != "", name+" on "+r.Node, "its store is damaged, and waits to be rebuilt: "+r.Damage)
 			add(r.Joined && r.Seeking, name+" on "+r.Node, "it has damaged contents, and has yet to hear from a node that may have the last copy")
-			add(r.DamagedVersions > 0, name+" on "+r.Node, fmt.Sprintf("%d versions have damaged contents that no peer could supply: audit names them", r.DamagedVersions))
+			add(r.DamagedVersions > 0 && !r.Seeking, name+" on "+r.Node, fmt.Sprintf("%d versions have damaged contents that no peer could supply: audit names them", r.DamagedVersions))
 			addAs(true, r.Unread, name+" on "+r.Node, "it has not finished reading its store for damage: wait longer")
 		}
 	}

@@ -1,7 +1,10 @@
 package hosting
 
 import (
+	"sync/atomic"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/scrub"
 	"github.com/ledgerlock/ledgerlock/internal/server/shard"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -10,6 +13,7 @@ import (
 
 // Scrub reads a little of one store in each election time-out, and mends what it or any reader has found.
 func (h *Host) Scrub() {
+	var watching atomic.Bool
 	for turn := 0; h.Sleep(h.Election); {
 		groups, read := h.Router.Groups(), false
 		for i, first := 0, turn; i < len(groups); i++ {
@@ -22,6 +26,38 @@ func (h *Host) Scrub() {
 				r.Scrubber.MendFromOtherStores(h.Ctx, h.Map())
 				r.Scrubber.MendFromLog()
 			}
+		}
+		if !watching.Load() && len(h.lackingContents()) > 0 {
+			watching.Store(true)
+			h.Goroutines.Go(func() {
+				defer watching.Store(false)
+				h.watchSources()
+			})
+		}
+	}
+}
+
+// lackingContents returns the replicas that have sought some contents in vain.
+func (h *Host) lackingContents() (lacking []*replica.Replica) {
+	for g := range h.Shards.All() {
+		if r := g.Replica(); r != nil && r.Scrubber.Lacks() {
+			lacking = append(lacking, r)
+		}
+	}
+	return lacking
+}
+
+// watchSources tells those replicas how the nodes are, until there are none. It asks each node once for all of them.
+func (h *Host) watchSources() {
+	for lacking := h.lackingContents(); len(lacking) > 0; lacking = h.lackingContents() {
+		m := h.Map()
+		statuses := make([]*pb.NodeStatus, len(m.Nodes))
+		host.Each(h.Runtime, len(m.Nodes), len(m.Nodes), func(i int) { statuses[i] = h.statusOf(m.Nodes[i].Id) })
+		for _, r := range lacking {
+			r.Scrubber.NoteNodes(m, statuses)
+		}
+		if !h.Sleep(scrub.MendAgainAfter * h.Election) {
+			return
 		}
 	}
 }

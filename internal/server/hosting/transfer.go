@@ -29,6 +29,10 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	if request.Promise == nil {
 		return fmt.Errorf("%w: a transfer of no shard", transport.ErrProtocol)
 	}
+	if asksForChunk(request) && conn.Peer().Role == pki.Node {
+		h.serveChunks(conn, request)
+		return nil
+	}
 	r := h.Shards.ReplicaOf(request.Source())
 	if r == nil && conn.Peer().Role == pki.Admin {
 		r = h.salvaged(request.Source())
@@ -37,9 +41,6 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	}
 	if request.Aside >= pb.FirstKept && conn.Peer().Role == pki.Admin {
 		return h.serveKept(conn, request, r)
-	}
-	if request.Aside >= pb.FirstKept && request.Chunk != 0 {
-		return h.serveKeptContents(conn, request, r)
 	}
 	if r == nil {
 		return nil // It has not started yet, and the asker tries again.
@@ -54,14 +55,43 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	return r.Serve(h.Ctx, conn, request)
 }
 
-// serveKeptContents lets a replica search the stores that this node has of its shard, but for the one in use by its own replica, which may be nil.
+// asksForChunk reports whether a request is one of those that a scrubber makes.
+func asksForChunk(request *pb.TransferRequest) bool {
+	return request.Promise != nil && request.Chunk != 0 && (request.Aside == 0 || request.Aside >= pb.FirstKept)
+}
+
+// chunkTimeout bounds each answer of serveChunks, with the wait for the next request, in the node's time-outs.
+const chunkTimeout = 10
+
+// serveChunks answers a scrubber's requests one by one, until it hangs up.
+func (h *Host) serveChunks(conn *transport.Conn, request *pb.TransferRequest) {
+	progress, stop := transport.Watch(h.Ctx, h.Runtime, conn, h.Election)
+	defer stop()
+	for asksForChunk(request) {
+		progress(chunkTimeout * h.Timeout())
+		switch r := h.Shards.ReplicaOf(request.Source()); {
+		case request.Aside != 0:
+			conn.Send(h.keptContents(request, r))
+		case r != nil:
+			conn.Send(r.Contents(h.Ctx, request))
+		default:
+			return // It has not started yet, and the asker tries again.
+		}
+		request = new(pb.TransferRequest)
+		if conn.Receive(request, transport.MaxRequest) != nil {
+			return
+		}
+	}
+}
+
+// keptContents lets a replica search the stores that this node has of its shard, but for the one in use by its own replica, which may be nil.
 // Those are all known only once the node has the replica, or none, that the asker's map gives it.
-func (h *Host) serveKeptContents(conn *transport.Conn, request *pb.TransferRequest, own *replica.Replica) error {
+func (h *Host) keptContents(request *pb.TransferRequest, own *replica.Replica) *pb.Transfer {
 	g, inUse := h.Shards.Get(request.Promise.Shard), storeName(request.Promise)
 	settled := own == nil && request.Promise.Replica == 0 || own != nil && request.Promise.Replica != 0 && inUse == h.StoreFS.PathBase(own.Store.Dir)
 	names, err := h.StoreFS.List(h.StoreDir)
 	if !h.joined.Load() || g == nil || !settled || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return replica.ServeKeptContents(conn, request, nil, false)
+		return replica.KeptContents(request, nil, false)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		stem, unreadable := store.UnreadableStem(name)
@@ -77,5 +107,5 @@ func (h *Host) serveKeptContents(conn *transport.Conn, request *pb.TransferReque
 		kept = new(h.replicaConfig(g, request.Promise).Store)
 		kept.Dir = h.StoreFS.PathJoin(h.StoreDir, names[i])
 	}
-	return replica.ServeKeptContents(conn, request, kept, true)
+	return replica.KeptContents(request, kept, true)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,7 +14,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // This file connects a replica to its scrubber, and answers other replicas' scrubbers.
@@ -43,26 +43,50 @@ func (scrubbed) RequestsIn(e *raftpb.Entry) ([]store.Request, error) {
 	return RequestsIn(toTransfer(e))
 }
 
-func (s scrubbed) Ask(ctx context.Context, node uint32, request *pb.TransferRequest) (*pb.Transfer, error) {
-	source, err := s.r.ask(ctx, node, request)
-	if err != nil {
-		return nil, err
-	}
-	defer source.close()
-	return source.first, nil
+func (s scrubbed) NewAsker() scrub.Asker {
+	return &chunkAsker{env: &s.r.env, open: map[uint32]answer{}}
 }
 
-// serveContents answers a peer's scrubber.
-func (r *Replica) serveContents(ctx context.Context, conn *transport.Conn, chunk store.Chunk) error {
-	s := r.store.Load()
-	if !s.Holds(chunk) {
+// chunkAsker keeps its connection to each node, since a handshake costs far more than a chunk.
+type chunkAsker struct {
+	*env
+	open map[uint32]answer
+}
+
+func (a *chunkAsker) Ask(ctx context.Context, node uint32, request *pb.TransferRequest) (*pb.Transfer, error) {
+	if source, isOpen := a.open[node]; isOpen {
+		frame := new(pb.Transfer)
+		source.send(request)
+		if source.next(frame) == nil {
+			return frame, nil
+		}
+		source.close() // The node has waited too long for this request, or answers only one on a connection, as release 0.6 does.
+		delete(a.open, node)
+	}
+	source, err := a.ask(ctx, node, request)
+	if err == nil {
+		a.open[node] = source
+	}
+	return source.first, err
+}
+
+func (a *chunkAsker) Close() {
+	for _, node := range slices.Sorted(maps.Keys(a.open)) {
+		a.open[node].close()
+	}
+}
+
+// Contents answers a request for a chunk of the store in use.
+func (r *Replica) Contents(ctx context.Context, request *pb.TransferRequest) *pb.Transfer {
+	s, chunk := r.store.Load(), store.Chunk(request.Chunk)
+	if !request.Unhurried && !s.Holds(chunk) { // An unhurried asker is of a later shard, and needs nothing that waits for a checkpoint.
 		r.flush(ctx)
 	}
-	return r.sendContents(conn, s, chunk)
+	return r.contentsIn(s, chunk)
 }
 
-// sendContents marks its frame as the end if the store has been searched, and no other copy on this disk may have more.
-func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store.Chunk) error {
+// contentsIn marks its frame as the end if the store has been searched, and no other copy on this disk may have more.
+func (r *Replica) contentsIn(s *store.Store, chunk store.Chunk) *pb.Transfer {
 	status, holds := r.Status(), s.Holds(chunk)
 	rows, err := s.Contents(chunk)
 	r.Scrubber.Note(s, err, false)
@@ -76,7 +100,7 @@ func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store
 		frame.Dropped = uint32(dropped)
 	}
 	r.Scrubber.NoteAsked()
-	return sendLast(conn, frame)
+	return frame
 }
 
 // loggedRequests returns the requests of the entry that the replica's log has at an index, as rows without keys.
@@ -129,9 +153,9 @@ func (r *Replica) recoverOwed(ctx context.Context) error {
 	return nil
 }
 
-// ServeKeptContents answers a scrubber from a kept store, which is nil if there is none with that number.
+// KeptContents answers a scrubber from a kept store, which is nil if there is none with that number.
 // Settled says that the node knows which stores those are.
-func ServeKeptContents(conn *transport.Conn, request *pb.TransferRequest, kept *store.Config, settled bool) error {
+func KeptContents(request *pb.TransferRequest, kept *store.Config, settled bool) *pb.Transfer {
 	frame := &pb.Transfer{Unsure: !settled}
 	if kept != nil {
 		s, err := store.OpenReadOnly(*kept)
@@ -141,7 +165,7 @@ func ServeKeptContents(conn *transport.Conn, request *pb.TransferRequest, kept *
 		}
 		frame.Offer, frame.Unsure = &pb.Offer{Aside: request.Aside}, err != nil && !store.IsDamage(err)
 	}
-	return sendLast(conn, frame)
+	return frame
 }
 
 // suspectOlderLog has a log searched that may be older than the store, even if no damage is noted. Earlier releases noted none.

@@ -38,10 +38,8 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 			defer func() { r.salvagedUntil.Store(int64(r.elections(scrub.ServingGrace))) }()
 		}
 		return r.serveQuarantined(ctx, conn, request, pacer, send)
-	case request.Chunk != 0 && request.Unhurried: // The asker is of a later shard, and needs nothing that waits for a checkpoint.
-		return r.sendContents(conn, r.store.Load(), store.Chunk(request.Chunk))
 	case request.Chunk != 0:
-		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
+		return sendLast(conn, r.Contents(ctx, request))
 	case request.Pieces:
 		return r.servePieces(conn, request, send)
 	}
@@ -164,7 +162,7 @@ func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, re
 	}
 	defer s.Close()
 	if request.Chunk != 0 {
-		return r.sendContents(conn, s, store.Chunk(request.Chunk))
+		return sendLast(conn, r.contentsIn(s, store.Chunk(request.Chunk)))
 	}
 	log := &r.tail
 	if state, entries, ok := r.pieceTogether(s.Stored()); ok {

@@ -37,6 +37,7 @@ func sendLast(conn *transport.Conn, frame *pb.Transfer) error {
 type answer struct {
 	first *pb.Transfer
 	next  func(transport.Incoming) error
+	send  func(*pb.TransferRequest) // This asks for another chunk.
 	close func()
 }
 
@@ -54,7 +55,8 @@ func (e *env) ask(ctx context.Context, node uint32, request *pb.TransferRequest)
 		defer progress(sourceTimeout) // This replica's own disk may be slow.
 		return conn.Receive(frame, transport.MaxFrame)
 	}}
-	conn.Send(request)
+	s.send = func(request *pb.TransferRequest) { conn.Send(request) }
+	s.send(request)
 	if _, err = conn.ReceiveHello(); err == nil {
 		if err = conn.Receive(s.first, transport.MaxFrame); errors.Is(err, io.EOF) {
 			err = errHungUp

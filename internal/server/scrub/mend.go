@@ -2,7 +2,6 @@ package scrub
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -13,7 +12,7 @@ import (
 func (sc *Scrubber) Mend(ctx context.Context) {
 	now, s := sc.Runtime.Elapsed(), sc.Replica.Store()
 	sc.mu.Lock()
-	due := slices.DeleteFunc(slices.Clone(sc.unmended), func(u unmended) bool { return now < u.retry })
+	due, changes := sc.dueChunks(now), sc.sources.changes
 	if sc.foundIn != s {
 		sc.found, sc.foundIn = nil, nil
 	}
@@ -26,13 +25,14 @@ func (sc *Scrubber) Mend(ctx context.Context) {
 		sc.Replica.ReportDamage(found)
 	}
 	sc.Replica.ConfirmRetention()
-	peers := sc.Replica.Peers()
+	peers, asker := sc.Replica.Peers(), sc.Replica.NewAsker()
+	defer asker.Close()
 	all := len(peers)
 	var allMended, newlyLeft int
 	var failed []store.Chunk
-	for _, u := range due[:min(len(due), mendStep)] {
+	for _, u := range due {
 		asked, held := len(peers), s.Holds(u.chunk)
-		mended, left, answers, err := sc.mendChunk(ctx, s, u.chunk, &peers)
+		mended, left, answers, err := sc.mendChunk(ctx, asker, s, u.chunk, &peers)
 		if len(peers) < asked {
 			failed = append(failed, u.chunk)
 		}
@@ -50,7 +50,7 @@ func (sc *Scrubber) Mend(ctx context.Context) {
 		sc.unmended = slices.DeleteFunc(sc.unmended, func(other unmended) bool { return other.chunk == u.chunk })
 		// A store that is still being copied may not have written a placeholder yet.
 		if left > 0 || err != nil || u.imported && !held {
-			u.count, u.retry = left, sc.elections(MendAgainAfter)
+			u.count, u.retry, u.changes = left, sc.elections(MendAgainAfter), changes
 			sc.unmended = append(sc.unmended, u)
 		}
 		sc.mu.Unlock()
@@ -110,30 +110,16 @@ func (sc *Scrubber) noteUnmended(s *store.Store) error {
 	return s.NoteDamage(chunks)
 }
 
-// Unmendable reports whether a read has failed on contents that the replica has just asked its peers for in vain.
-// If so, everywhere says that all of them have answered, so no replica has those contents.
-func (sc *Scrubber) Unmendable(err error) (asked, everywhere bool) {
-	damage, ok := errors.AsType[*store.ContentsError](err)
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	for _, u := range sc.unmended {
-		if ok && u.chunk == damage.Chunk && u.askedAt != 0 && sc.Runtime.Elapsed()-u.askedAt < 2*sc.ElectionTimeout {
-			return true, u.count > 0 && !u.unheard
-		}
-	}
-	return false, false
-}
-
 // answers counts the peers that have sent all that they have of a chunk. Others may be sure that they have none of it.
 type answers struct{ complete, sure int }
 
 // mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list.
 // Contents that none has, and that a retention has dropped, are dropped here too.
-func (sc *Scrubber) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left int, heard answers, err error) {
+func (sc *Scrubber) mendChunk(ctx context.Context, asker Asker, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left int, heard answers, err error) {
 	var dropped store.Positions
 	mended, left, err = s.Mend(chunk, nil)
 	for i := 0; i < len(*peers) && left > 0 && err == nil; i++ {
-		frame, failure := sc.Replica.Ask(ctx, (*peers)[i].Node, &pb.TransferRequest{Promise: &pb.Promise{Shard: sc.ShardID}, Chunk: uint64(chunk)})
+		frame, failure := asker.Ask(ctx, (*peers)[i].Node, &pb.TransferRequest{Promise: &pb.Promise{Shard: sc.ShardID}, Chunk: uint64(chunk)})
 		if failure != nil {
 			*peers, i = slices.Delete(*peers, i, i+1), i-1
 			continue

@@ -30,11 +30,9 @@ func (sc *Scrubber) MendFromOtherStores(ctx context.Context, m *pb.ClusterMap) {
 		return
 	}
 	sc.searchedAt = sc.Runtime.Elapsed()
-	round := searchRound{Scrubber: sc, store: sc.Replica.Store(), due: due}
-	first := sc.Replica.Shard().First
-	lineage := slices.DeleteFunc(slices.Clone(m.Shards), func(s *pb.ShardInfo) bool {
-		return s.Id != sc.ShardID && (first <= s.Last || s.AsMade().Last < first)
-	})
+	round := searchRound{Scrubber: sc, store: sc.Replica.Store(), asker: sc.Replica.NewAsker(), due: due}
+	defer round.asker.Close()
+	lineage := sc.lineage(m)
 	for _, shard := range lineage {
 		for _, member := range shard.Members {
 			if shard.Id != sc.ShardID {
@@ -63,10 +61,19 @@ func (sc *Scrubber) MendFromOtherStores(ctx context.Context, m *pb.ClusterMap) {
 	}
 }
 
+// lineage returns the replica's shard, and those that it was split from.
+func (sc *Scrubber) lineage(m *pb.ClusterMap) []*pb.ShardInfo {
+	first := sc.Replica.Shard().First
+	return slices.DeleteFunc(slices.Clone(m.Shards), func(s *pb.ShardInfo) bool {
+		return s.Id != sc.ShardID && (first <= s.Last || s.AsMade().Last < first)
+	})
+}
+
 // searchRound is one call of MendFromOtherStores.
 type searchRound struct {
 	*Scrubber
 	store  *store.Store
+	asker  Asker
 	due    []unmended
 	mended int
 	unsure bool // Some node may have more than it has sent.
@@ -75,7 +82,7 @@ type searchRound struct {
 // askReplica asks a node's replica of an ancestor.
 func (s *searchRound) askReplica(ctx context.Context, node, shard uint32) {
 	for _, u := range s.due {
-		frame, err := s.Replica.Ask(ctx, node, &pb.TransferRequest{Promise: &pb.Promise{Shard: shard}, Chunk: uint64(u.chunk), Unhurried: true})
+		frame, err := s.asker.Ask(ctx, node, &pb.TransferRequest{Promise: &pb.Promise{Shard: shard}, Chunk: uint64(u.chunk), Unhurried: true})
 		if err != nil {
 			s.unsure = true
 			return
@@ -91,7 +98,7 @@ func (s *searchRound) askKeeper(ctx context.Context, node uint32, shards []*pb.S
 	stores:
 		for number := uint32(pb.FirstKept); ; number++ {
 			for _, u := range s.due {
-				frame, err := s.Replica.Ask(ctx, node, &pb.TransferRequest{Promise: promise, Chunk: uint64(u.chunk), Aside: number, Unhurried: true})
+				frame, err := s.asker.Ask(ctx, node, &pb.TransferRequest{Promise: promise, Chunk: uint64(u.chunk), Aside: number, Unhurried: true})
 				if err != nil {
 					s.unsure = true
 					return false

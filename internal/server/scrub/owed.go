@@ -77,9 +77,10 @@ func (sc *Scrubber) MendOwed(ctx context.Context) error {
 	s, owed := sc.Replica.Store(), sc.owed
 	settled, errs := make([]bool, len(owed)), make([]error, owedAtOnce)
 	host.Each(sc.Runtime, owedAtOnce, min(owedAtOnce, len(owed)), func(lane int) {
-		peers := sc.Replica.Peers()
+		peers, asker := sc.Replica.Peers(), sc.Replica.NewAsker()
+		defer asker.Close()
 		for i := lane; i < len(owed) && errs[lane] == nil && ctx.Err() == nil; i += owedAtOnce {
-			mended, left, heard, err := sc.mendChunk(ctx, s, owed[i], &peers)
+			mended, left, heard, err := sc.mendChunk(ctx, asker, s, owed[i], &peers)
 			settled[i], errs[lane] = left == 0 || heard.complete > 0, err
 			sc.mu.Lock()
 			sc.counts.mended += uint64(mended)

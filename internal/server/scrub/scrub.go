@@ -2,8 +2,9 @@
 // in a goroutine of the node's.
 //
 // Contents are mended in place: from a peer (mend.go), from an ancestor's or a former replica's store
-// (other_stores.go), or from the node's own log (own_log.go). Other damage takes a new store, but that
-// waits while a peer is copying this one: the peer's own may be damaged too, and need what is left here.
+// (other_stores.go), or from the node's own log (own_log.go). Those that nobody has are remembered (lost.go).
+// Other damage takes a new store, but that waits while a peer is copying this one:
+// the peer's own may be damaged too, and need what is left here.
 package scrub
 
 import (
@@ -54,10 +55,16 @@ type Replica interface {
 	ReportDamage(error)
 	// ConfirmRetention lets the replica ask its peers which retention is in force.
 	ConfirmRetention()
-	// Ask sends a node a request, and returns the first frame of the answer.
-	Ask(ctx context.Context, node uint32, request *pb.TransferRequest) (*pb.Transfer, error)
+	NewAsker() Asker
 	// RequestsIn decodes an entry of the log.
 	RequestsIn(*raftpb.Entry) ([]store.Request, error)
+}
+
+// Asker asks nodes for chunks. It belongs to one goroutine, which must close it.
+type Asker interface {
+	// Ask sends a node a request, and returns the answer.
+	Ask(ctx context.Context, node uint32, request *pb.TransferRequest) (*pb.Transfer, error)
+	Close()
 }
 
 // Config is what a Scrubber runs on.
@@ -93,7 +100,9 @@ type Scrubber struct {
 	neededUntil   time.Duration     // A peer has asked for contents, and may ask again until this time.
 	nextScrub     time.Duration     // This is 0 at first.
 	nextComplaint time.Duration     // No failed read is logged before this time.
+	nextRepeat    time.Duration     // No chunk is asked for again before this time, unless there is a reason.
 	checks        checks
+	sources       sources
 	counts        struct{ scrubs, mended uint64 }
 }
 
@@ -104,6 +113,7 @@ type unmended struct {
 	imported bool          // The chunk arrived as a placeholder.
 	askedAt  time.Duration // The last attempt to mend it ended then. This is 0 before the first.
 	unheard  bool          // Some peer could not say then whether it has the contents.
+	changes  int           // That attempt began after so many changes of the sources (lost.go).
 	search
 }
 
@@ -150,7 +160,9 @@ func (sc *Scrubber) toMend(u unmended) (room bool) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	if i := slices.IndexFunc(sc.unmended, func(other unmended) bool { return other.chunk == u.chunk }); i >= 0 {
-		u.count, u.askedAt, u.unheard, u.search = sc.unmended[i].count, sc.unmended[i].askedAt, sc.unmended[i].unheard, sc.unmended[i].search
+		known := sc.unmended[i]
+		known.retry, known.imported = 0, u.imported
+		u = known
 		sc.unmended = slices.Delete(sc.unmended, i, i+1)
 	}
 	sc.unmended = slices.Insert(sc.unmended[:min(len(sc.unmended), maxUnmended-1)], 0, u)

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // strictProblems returns those for which status --strict would fail.
@@ -148,4 +149,49 @@ func TestARepairOfAParentWaitsUntilItsChildHasSearchedItsTables(t *testing.T) {
 	c.RunFor(time.Minute)
 	must.Equal(t, c.c.storesNamed("shard-1"), "shard-1")
 	must.Equal(t, c.unreadable(40), 0)
+}
+
+// dialsAmongNodes counts the connections that nodes have with each other, at any moment of some time.
+func (c *cluster) dialsAmongNodes(d time.Duration) int {
+	isNode := func(p *machine.Process) bool {
+		return slices.ContainsFunc(c.nodes, func(s *server) bool { return s.process == p })
+	}
+	seen := map[*machine.Pipe]bool{}
+	c.RunUntil(d, func() bool {
+		for _, pipe := range c.Pipes() {
+			if pipe.Dialed && isNode(pipe.From) && isNode(pipe.To) {
+				seen[pipe] = true
+			}
+		}
+		return false
+	})
+	return len(seen)
+}
+
+func TestContentsThatNoNodeHasAreSeldomAskedForAndHoldUpNoReaderOfRecords(t *testing.T) {
+	const lost = 30
+	c := newCluster(t)
+	pieces := c.sealedVersions(40, 14<<10)[4:]
+	for _, piece := range pieces[:lost] {
+		each(c.nodes, func(s *server) { s.rotInLog(piece) })
+	}
+	each(c.nodes, (*server).restart)
+	c.RunFor(2 * time.Minute)
+	must.Equal(t, c.a.replica().Store.Unmended, lost)
+	dials := c.dialsAmongNodes(time.Minute)
+	if dials > 1000 {
+		t.Errorf("idle nodes have made %d connections in a minute", dials)
+	}
+	began, f := c.Now(), &feed{cluster: c, query: admin.RecordQuery{Requests: true}}
+	must.Get(f.read(1))
+	if took := c.Now() - began; len(f.records) < len(pieces) || took > time.Second {
+		t.Errorf("the first page has %d records, after %v", len(f.records), took)
+	}
+
+	for _, piece := range pieces[:lost] {
+		c.c.rotInLog(append([]byte{piece[0] ^ 1}, piece[1:]...)) // This undoes it.
+	}
+	c.c.restart()
+	c.RunFor(10 * time.Second)
+	must.Equal(t, c.a.replica().Store.Mended, lost)
 }
