@@ -23,8 +23,8 @@ The first try doubled the rest between a chunk's attempts. Two tests refused tha
 
 ## Test
 
-`scenario.TestContentsThatNoNodeHasAreSeldomAskedForAndHoldUpNoReaderOfRecords`
+`scenario.TestContentsThatNoNodeHasAreSeldomAskedForAndHoldUpNoReaderOfRecords`. In the first case, the base was then ready in 57 s on an overloaded machine, and the three nodes settled at 0.3 cores.
 
 ## Cost
 
-If a peer's disk recovers by itself, a replica that lacks many contents finds that later. Once it has mended one, it asks for all.
+The first search is as long as before: the node with the damaged store took a core for 80 s. If a peer's disk recovers by itself, a replica that lacks many contents finds that later. Once it has mended one, it asks for all.

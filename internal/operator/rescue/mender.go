@@ -3,6 +3,7 @@ package rescue
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -36,14 +37,25 @@ func (a *Admin) newMender(v view, shard uint32, copies []offer, source offer) *m
 
 // mend replaces the placeholders among a frame's rows, where it can.
 func (m *mender) mend(ctx context.Context, rows []*pb.Transfer_Row) {
+	type loan struct {
+		from  offer
+		chunk store.Chunk
+	}
+	borrowed := map[loan][]*pb.Transfer_Row{}
 	for _, row := range rows {
 		chunk, lost := store.Lost(row)
+		maps.DeleteFunc(borrowed, func(l loan, _ []*pb.Transfer_Row) bool { return l.chunk != chunk }) // A chunk's rows come together.
 		if lost && m.find != nil {
 			m.find(ctx)
 			m.find = nil
 		}
 		for i := 0; lost && i < len(m.others); i++ {
-			contents, gone := m.borrow(ctx, m.others[i], chunk)
+			next, gone := loan{m.others[i], chunk}, false
+			contents, asked := borrowed[next]
+			if !asked {
+				contents, gone = m.borrow(ctx, next.from, chunk)
+				borrowed[next] = contents
+			}
 			if gone {
 				m.others, i = slices.Delete(m.others, i, i+1), i-1
 			}

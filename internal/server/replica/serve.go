@@ -20,9 +20,15 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	defer stop()
 	pacer := r.newSourcePacer(request)
 	defer pacer.job.End()
+	timeout := sourceTimeout
 	send := func(frame *pb.Transfer) error {
 		defer pacer.begin()
-		progress(sourceTimeout)
+		for _, row := range frame.Rows {
+			if _, lost := store.Lost(row); lost {
+				timeout += borrowTimeout
+			}
+		}
+		progress(timeout)
 		pacer.mark(frame)
 		if conn.Send(frame); frame.Offer == nil {
 			pacer.rest(ctx, frame)

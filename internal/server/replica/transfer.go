@@ -17,6 +17,8 @@ const (
 	// A transfer ends if it makes no progress for this many election time-outs. The asker gives up soon
 	// while it waits for an offer, since another peer may have one, and later once there is work to lose.
 	offerTimeout, askerTimeout, sourceTimeout = 3, 10, 40
+	// A source waits this much longer for each placeholder that it has sent, since the asker reads no more while it seeks those contents.
+	borrowTimeout = 4
 )
 
 func toTransfer(e *raftpb.Entry) *pb.Transfer_Entry {

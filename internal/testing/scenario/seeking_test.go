@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -194,4 +195,22 @@ func TestContentsThatNoNodeHasAreSeldomAskedForAndHoldUpNoReaderOfRecords(t *tes
 	c.c.restart()
 	c.RunFor(10 * time.Second)
 	must.Equal(t, c.a.replica().Store.Mended, lost)
+}
+
+// Asking the other replicas for all that is lost takes far longer than a source usually waits.
+func TestABackupGetsPastManyLostContents(t *testing.T) {
+	const lost = 30
+	c := newCluster(t)
+	for _, piece := range c.sealedVersions(40, 14<<10)[4:][:lost] {
+		each(c.nodes, func(s *server) { s.rotInLog(piece) })
+	}
+	k := c.newClient()
+	for i := range 40 {
+		get(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return k.Put(ctx, fmt.Sprint(object, i), make([]byte, 250<<10))
+		})
+	}
+	d := c.newDesk()
+	d.DialTime = 400 * time.Millisecond
+	must.Equal(t, d.backUp(false).Parts[0].Current, true)
 }
