@@ -102,7 +102,7 @@ func runAgent(c *cli.Invocation, config agent.Config) error {
 	if config.StateDir, err = c.StateDir(); err != nil {
 		return err
 	}
-	config.Profile, config.Trouble = profile, c.Trouble
+	config.Profile, config.ProfileFile, config.Trouble = profile, c.Profile, c.Trouble
 	config.Note = func(format string, args ...any) { cli.Note(c.Cmd, format, args...) }
 	config.Installed = func(v agent.Version) {
 		// A full log must not stop the configuration.

@@ -42,6 +42,7 @@ import (
 // Config says what an agent keeps.
 type Config struct {
 	Profile      *ledgerlock.Profile
+	ProfileFile  string // The profile was read from this path, which may go through links.
 	Object, File string
 	IsDir        bool // File is a directory, and each version is a bundle of its files.
 	StateDir     string
@@ -118,11 +119,6 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err := d.target.checkReplaceable(); err != nil {
 		return fmt.Errorf("cannot ever replace %s: %w", d.File, err)
 	}
-	if c.IsDir && start.record.wanted() == nil && !start.record.installs() {
-		if found, _, _ := d.target.contents(); checkRestorable(found) != nil {
-			return fmt.Errorf("the agent would replace all that is in %s, and could not go back to that: %w", d.File, checkRestorable(found))
-		}
-	}
 
 	// Its proofs are its own. A loss that it passes must still reach an application that shares the state directory.
 	f := &follower{Config: d.Config, proofs: d.records.proofs(), newest: make(chan offer, 1)}
@@ -152,15 +148,25 @@ func Run(ctx context.Context, c Config) (err error) {
 	return context.Cause(ctx)
 }
 
-// prepareForTrees refuses a directory whose replacement would take the agent's own files along.
+// prepareForTrees refuses a directory whose replacement would take this agent's files along, or another's.
 func (d *driver) prepareForTrees() error {
 	if err := errors.Join(checkTrees(), d.target.checkUnlinked()); err != nil {
 		return err
 	}
-	for _, own := range [][2]string{{"state directory", d.StateDir}, {"profile", d.Profile.Path}, {"trust file", d.TrustFile}, {"working directory", "."}} {
+	key := d.Profile.KeyFile
+	if key != "" && !filepath.IsAbs(key) {
+		key = filepath.Join(filepath.Dir(d.ProfileFile), key)
+	}
+	program, _ := os.Executable() // Without /proc, nothing tells where that lies.
+	for _, own := range [][2]string{
+		{"state directory", d.StateDir}, {"profile", d.ProfileFile}, {"key", key}, {"trust file", d.TrustFile}, {"program", program}, {"working directory", "."},
+	} {
 		if own[1] != "" && isWithin(own[1], d.File) {
 			return fmt.Errorf("the agent replaces all that is in %s, so its %s must be elsewhere", d.File, own[0])
 		}
+	}
+	if err := checkNoneKeptWithin(d.File); err != nil {
+		return err
 	}
 	if d.Check != "" {
 		err := withMount(filepath.Dir(d.File), filepath.Dir(d.File), func() error { return nil })

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -19,6 +20,9 @@ func anotherAgent(path string) error { return fmt.Errorf("another agent already 
 
 // hold moves the claim to a path, or to a directory that has taken the old one's place.
 func (c *claim) hold(path string) error {
+	if err := checkNotWithinKept(path); err != nil {
+		return err
+	}
 	if c.dir != nil && c.path == path {
 		held, _ := c.dir.Stat() // SameFile is false for either that fails.
 		if now, _ := os.Stat(filepath.Dir(path)); os.SameFile(held, now) {
@@ -35,6 +39,34 @@ func (c *claim) hold(path string) error {
 		return anotherAgent(path)
 	}
 	return nil
+}
+
+// keptAbove returns the nearest directory above a path for which isKept holds, or "".
+func keptAbove(path string, isKept func(dir string) bool) string {
+	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if isKept(dir) {
+			return dir
+		}
+	}
+	return ""
+}
+
+// checkNotWithinKept refuses a path in a directory that a running agent keeps, since each agent would undo the other's work.
+func checkNotWithinKept(path string) error {
+	if dir := keptAbove(path, isClaimed); dir != "" {
+		return fmt.Errorf("%w, and with it %s", anotherAgent(dir), path)
+	}
+	return nil
+}
+
+// checkNoneKeptWithin is the same refusal, for the agent of the directory.
+func checkNoneKeptWithin(dir string) error {
+	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && path != dir && isClaimed(path) {
+			return fmt.Errorf("%w, and this one would replace all that is in %s", anotherAgent(path), dir)
+		}
+		return nil // Reading the directory meets any error.
+	})
 }
 
 func byteOf(path string) int64 {

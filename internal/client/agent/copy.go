@@ -42,6 +42,9 @@ func (t *target) owner() int {
 
 // openFolder makes the recovery folder if there is none, and gives it to a user.
 func (t *target) openFolder(owner int) (host.Dir, error) {
+	if err := checkNotWithinKept(t.path); err != nil {
+		return nil, err
+	}
 	err := os.Mkdir(t.folder(), folderMode)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
@@ -195,7 +198,7 @@ func (t *target) saveHeldCopy(contents []byte) error {
 
 func (t *target) writeCopy(dir host.Dir, name string, contents []byte) error {
 	if t.isDir {
-		return t.replaceTree(dir.String(), name, name+".tmp", contents, func(string) {}, func() {})
+		return t.replaceTree(filepath.Join(dir.String(), name), filepath.Join(dir.String(), name+".tmp"), contents, func(string) {})
 	}
 	return t.disk.replace(dir, name, name+".tmp", func(f host.File) error {
 		_, err := f.WriteAt(contents, 0)

@@ -25,11 +25,15 @@ type disk interface {
 	flush(f *os.File) error
 	// exchange swaps two trees, or renames the first if there is no second. That is durable only once their directories are synced.
 	exchange(from, to string) error
+	// mounts lists the mounts of parts of file systems, in every process that the agent may see.
+	mounts() []mount
 }
 
 type realDisk struct{}
 
 func (realDisk) sync(dir host.Dir) error { return dir.SyncDir() }
+
+func (realDisk) mounts() []mount { return readMounts() }
 
 func (realDisk) flush(f *os.File) error { return f.Sync() }
 

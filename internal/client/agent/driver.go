@@ -86,7 +86,12 @@ func (d *driver) open() (*started, error) {
 	if !sum.IsZero() {
 		d.contents[sum] = found
 	}
-	d.state.settings = settings{path: d.File, checks: d.Check != "", schedules: d.When != "", hooks: d.Hook != "", reporter: d.Report != "", within: d.ConfirmWithin}
+	if d.IsDir {
+		d.target.findGoodTree(r.lastPassed(), d.contents)
+	}
+	d.state.record = r // The first look needs it.
+	// A directory always has the step of the hook, since that ends with a look at the mounts.
+	d.state.settings = settings{path: d.File, checks: d.Check != "", schedules: d.When != "", hooks: d.Hook != "" || d.IsDir, reporter: d.Report != "", within: d.ConfirmWithin}
 	if d.Roots != nil {
 		d.state.roots = d.Roots.Hash
 	}
@@ -274,6 +279,8 @@ func (d *driver) look() looked {
 	file, err := t.read(io.Discard)
 	if err != nil || d.claim.hold(t.path) != nil {
 		file = unreadable
+	} else if w := d.state.wanted(); isOriginal(t.path, w) {
+		file = w.Contents
 	}
 	touched := d.records.touched()
 	if touched {
@@ -285,10 +292,16 @@ func (d *driver) look() looked {
 // readFormer fails if the first version would destroy what the agent could not put back.
 func (d *driver) readFormer() fileRead {
 	contents, sum, err := d.target.contents()
-	if err == nil && !d.target.canRestore(contents) {
+	read := fileRead{err: err, sum: sum}
+	switch {
+	case err != nil || sum.IsZero():
+	case d.IsDir:
+		read.inode = inodeOf(d.target.seen)
+	case !d.target.canRestore(contents):
 		return fileRead{err: fmt.Errorf("the agent could not go back to what %s holds, since that is more than a version can hold: move it aside", d.File)}
 	}
-	return fileRead{err, d.remember(contents, !sum.IsZero())}
+	d.remember(contents, !sum.IsZero())
+	return read
 }
 
 func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
@@ -307,10 +320,15 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 	}
 	d.step("recorded")
 	before := t.seen
-	if sum.IsZero() {
+	switch {
+	case sum.IsZero():
 		err = t.remove()
-	} else {
+	case !t.isDir:
 		err = t.replace(d.contents[sum], d.step)
+	case w.entry.Status == onTrial:
+		err = t.writeTrial(d.contents[sum], &d.state.record, d.step)
+	default:
+		err = t.writeGood(d.contents[sum], &w.entry, d.step)
 	}
 	switch {
 	case !host.NoRoom(err) || w.entry.Status == onTrial:
@@ -323,7 +341,7 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 		d.Installed(Version{d.Object, d.File, w.entry.version})
 	}
 	written := fileWritten{err: err, changed: t.seen != before}
-	if t.isDir && !w.install && found != sum {
+	if t.isDir && !w.install && found != sum && !isOriginal(t.path, &w.entry) {
 		written.differed = describeDrift(d.contents[sum], was)
 	}
 	return written
@@ -332,10 +350,24 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 func (d *driver) runHook(ctx context.Context, e entry) hookEnded {
 	given := d.target.seen
 	err := d.runCommand(ctx, d.hookRunner, command{Cmd: shell(d.Hook)}, Version{d.Object, d.File, e.version})
+	if err == nil && d.IsDir {
+		err = d.awaitUnshown()
+	}
 	if err == nil {
 		d.step("hooked")
 	}
 	return hookEnded{err, d.look(), unchanged(d.target.path, given)}
+}
+
+// awaitUnshown gives a container that the hook restarts a moment in which to let go of the former directory.
+func (d *driver) awaitUnshown() error {
+	const tries, pause = 15, 200 * time.Millisecond
+	err := d.target.checkUnshown()
+	for try := 0; err != nil && try < tries; try++ {
+		time.Sleep(pause)
+		err = d.target.checkUnshown()
+	}
+	return err
 }
 
 // tidy leaves a copy that a hold has made for as long as the hold lasts.
@@ -350,7 +382,11 @@ func (d *driver) tidy(needed []ledgerlock.Hash) error {
 	if held {
 		return errInterrupted
 	}
-	if err := t.removeCopies(needed); err != nil {
+	err := t.removeCopies(needed)
+	if err == nil && t.isDir {
+		err = t.tidyTrees(d.state.trial() != nil)
+	}
+	if err != nil {
 		return fmt.Errorf("cannot remove a copy of earlier contents: %w", err)
 	}
 	return nil

@@ -120,7 +120,7 @@ func (t *target) checkReplaceable() error {
 	return nil
 }
 
-// checkTreeReplaceable exchanges two empty directories.
+// checkTreeReplaceable exchanges two empty directories, and then asks whether the real one can be moved at all.
 func (t *target) checkTreeReplaceable() error {
 	if err := checkMounts(t.path); err != nil {
 		return err
@@ -136,6 +136,16 @@ func (t *target) checkTreeReplaceable() error {
 		return fmt.Errorf("the agent must be able to write the directory above it: %w", err)
 	case errors.Is(err, syscall.EINVAL), errors.Is(err, syscall.ENOSYS):
 		return errors.New("its file system can't exchange two directories in one step")
+	case err != nil:
+		return nil
+	}
+
+	// No rename replaces a directory that has entries, but the system first says if the source can't be moved.
+	switch err := syscall.Rename(t.path, trial); {
+	case errors.Is(err, syscall.EXDEV):
+		return errors.New("it comes from the lower layer of an overlay, which can't move it: make it anew in the upper layer, or mount the overlay with redirect_dir=on")
+	case errors.Is(err, syscall.EPERM):
+		return errors.New("it is immutable, or is another user's in a directory with the sticky bit")
 	}
 	return nil
 }
@@ -227,10 +237,7 @@ func (t *target) remove() error {
 func (t *target) replace(contents []byte, reached func(step string)) error {
 	dir, temporary := filepath.Dir(t.path), t.temporary()
 	if t.isDir {
-		return t.replaceTree(dir, filepath.Base(t.path), temporary, contents, reached, func() {
-			reached("renamed")
-			t.takeAccess(t.path)
-		})
+		return t.replaceTree(t.path, filepath.Join(dir, temporary), contents, reached)
 	}
 	var written fs.FileInfo
 	err := t.disk.replace(host.DirAt(dir), filepath.Base(t.path), temporary, func(f host.File) (err error) {
@@ -262,15 +269,14 @@ func (t *target) replaceWithCopy(sum ledgerlock.Hash, noRoom error) error {
 	if err != nil || name == "" {
 		return errors.Join(noRoom, err)
 	}
-	if t.isDir { // The tree that it replaces becomes a copy that is not needed.
-		if err := errors.Join(checkMounts(t.path), t.disk.sync(dir)); err != nil {
+	if t.isDir {
+		if err := errors.Join(t.disk.sync(dir), t.discard(t.displaced())); err != nil {
 			return err
 		}
-		if err := t.disk.exchange(filepath.Join(t.folder(), name), t.path); err != nil {
+		if err := t.disk.exchange(filepath.Join(t.folder(), name), t.displaced()); err != nil {
 			return err
 		}
-		t.takeAccess(t.path)
-		return errors.Join(t.disk.sync(host.DirAt(filepath.Dir(t.path))), t.disk.sync(dir))
+		return errors.Join(t.bringBack(), t.disk.sync(dir))
 	}
 	f, err := dir.Open(name)
 	if err != nil {

@@ -174,6 +174,9 @@ func (e fileWritten) happen(m *machine) {
 	switch {
 	case errors.Is(e.err, errInterrupted):
 		k.blind = true
+	case errors.Is(e.err, errOriginalGone):
+		m.note("%s stays as it is until a new version is installed, since %v", m.path, e.err)
+		m.startAfresh()
 	case e.err != nil:
 		m.failWrite(e.err)
 	default:

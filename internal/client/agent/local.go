@@ -59,7 +59,10 @@ func Release(path string) (held bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	return t.isMarked(holdSuffix), t.unmark(holdSuffix)
+	if !t.isMarked(holdSuffix) {
+		return false, t.checkKeptByItself()
+	}
+	return true, t.unmark(holdSuffix)
 }
 
 // IsKept reports whether a running agent is known to keep a file. Only Linux can tell.
@@ -71,6 +74,9 @@ func IsKept(path string) bool {
 func leaveMark(path, suffix string) error {
 	t, err := findTarget(path)
 	if err != nil {
+		return err
+	}
+	if err := t.checkKeptByItself(); err != nil {
 		return err
 	}
 	if info, err := os.Stat(t.path); err != nil && !isClaimed(t.path) {
@@ -87,6 +93,19 @@ func leaveMark(path, suffix string) error {
 		if err != nil && i == 0 { // A link may lie in a directory that nobody can write.
 			return err
 		}
+	}
+	return nil
+}
+
+// checkKeptByItself refuses a path within a directory that an agent keeps, even if that agent is not running now.
+func (t *target) checkKeptByItself() error {
+	hasRecord := func(path string) bool { return exists(t.at(path).mirrorFile()) }
+	dir := keptAbove(t.path, isClaimed)
+	if dir == "" && !isClaimed(t.path) && !hasRecord(t.path) {
+		dir = keptAbove(t.path, hasRecord)
+	}
+	if dir != "" {
+		return fmt.Errorf("an agent keeps all of %s, so give that directory in the place of %s", dir, t.path)
 	}
 	return nil
 }

@@ -63,13 +63,14 @@ func (st story) play(t *testing.T, b breaks) (moments int) {
 		}
 		s.commit(st.head)
 		s.runUntilQuiet(func() bool { // The copy for an applied version stays until the last test of the link.
-			return s.reported() == st.report && (s.outcome.RolledBack || len(s.agent.target.listCopies()) == 0)
+			return s.reported() == st.report && (s.outcome.RolledBack || len(s.agent.target.listCopies()) == 0 && !exists(s.agent.target.displaced()))
 		})
 		moments, s.cuts = s.moments, nil
 		s.expect("the file", s.file(), st.file)
 		s.expect("the hook's last run", s.hooks[len(s.hooks)-1], st.file)
 		s.expect("the report", s.reported(), st.report)
-		s.expect("a copy is left", len(s.agent.target.listCopies()) > 0, strings.Contains(st.report, "back") && st.file != noFile)
+		s.expect("a copy is left", len(s.agent.target.listCopies()) > 0, strings.Contains(st.report, "back") && st.file != noFile && (!b.isDir || st.file != "factory"))
+		s.expect("a displaced directory is left", exists(s.agent.target.displaced()), false)
 		s.expect("the mirror is left", exists(s.agent.target.mirrorFile()), true)
 		most := st.mostRuns
 		if !strings.Contains(st.report, "failed hook") {

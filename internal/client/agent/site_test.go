@@ -260,7 +260,8 @@ func (s *site) checkDisk() {
 	s.expect("the directory is a mix", s.file() == "a mix", false)
 	sum := must.Get(s.agent.target.read(io.Discard))
 	if last := r.lastPassed(); last != nil && !last.Contents.IsZero() && (r.installs() || r.trial() != nil || r.left() != nil) {
-		s.expect("the record's copy is there", s.agent.target.copyNames()[last.Contents] != "", true)
+		t := &s.agent.target
+		s.expect("the record's copy is there", t.copyNames()[last.Contents] != "" || isOriginal(t.path, last) || isOriginal(t.displaced(), last), true)
 	}
 	if w := r.wanted(); w != nil {
 		isLeft := !r.Done && r.left() != nil && sum == r.left().Contents

@@ -18,7 +18,8 @@ import (
 )
 
 // An agent with --dir keeps a tree in the file's place. To the machine, and to most of the driver, that is a file whose contents
-// are the tree's encoding, and which is replaced by exchanging two directories. Its copies are trees too.
+// are the tree's encoding, and which is replaced by exchanging two directories. Its copies are trees too,
+// and it also keeps the directory that a trial displaces (displaced.go).
 //
 // A tree that an agent could have written is encoded as its bundle. Any other, such as the factory's with its links, has an
 // encoding that only this file knows, and that no version can have. So every difference from a bundle changes the SHA-256.
@@ -315,41 +316,49 @@ func (w treeWriter) write(n node) error {
 	return errors.Join(f.Chown(o.User, o.Group), f.Chmod(n.Mode), w.flush(f))
 }
 
-// replaceTree puts a tree in a directory's place, atomically and durably. It calls moved once the new one is there.
-func (t *target) replaceTree(dir, name, temporary string, contents []byte, reached func(step string), moved func()) error {
-	staged := filepath.Join(dir, temporary)
+// replaceTree puts a tree in a directory's place, atomically and durably, and removes what was there.
+func (t *target) replaceTree(dir, temporary string, contents []byte, reached func(step string)) error {
+	if err := t.exchangeTree(dir, temporary, contents, reached); err != nil {
+		return err
+	}
+	_ = t.discard(temporary) // The next change meets any error.
+	return nil
+}
+
+// exchangeTree makes a tree beside a directory, and exchanges the two, atomically and durably.
+func (t *target) exchangeTree(dir, staged string, contents []byte, reached func(step string)) error {
+	beside := host.DirAt(filepath.Dir(dir))
 	// An exchange that a kill has left unsynced could be undone after its old tree has gone.
 	if exists(staged) {
-		if err := t.disk.sync(host.DirAt(dir)); err != nil {
+		if err := t.disk.sync(beside); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(vacate(staged), checkMounts(filepath.Join(dir, name))); err != nil {
+	if err := errors.Join(t.discard(staged), checkMounts(dir)); err != nil {
 		return err
 	}
-	parent, err := os.OpenRoot(dir)
+	parent, err := os.OpenRoot(beside.String())
 	if err != nil {
 		return err
 	}
 	defer parent.Close()
 	reached("created")
-	if err = makeTree(parent, temporary, contents, t.access, t.disk.flush); err == nil {
+	if err = makeTree(parent, filepath.Base(staged), contents, t.access, t.disk.flush); err == nil {
 		err = checkTree(staged, contents)
 	}
 	if err == nil {
 		reached("written")
-		err = t.disk.exchange(staged, filepath.Join(dir, name))
+		err = t.disk.exchange(staged, dir)
 	}
 	if err != nil {
 		_ = removeTree(staged) // The first error is the one that matters.
 		return err
 	}
-	moved()
-	if err := t.disk.sync(host.DirAt(dir)); err != nil {
-		return err
+	reached("renamed")
+	if dir == t.path {
+		t.takeAccess(dir)
 	}
-	_ = removeTree(staged) // The next change meets any error.
-	return nil
+	return t.disk.sync(beside)
 }
 
 // checkTree keeps the agent from repairing, once a second, what its file system can't hold.
@@ -366,7 +375,7 @@ func (t *target) dropTree(dir, name, temporary string) error {
 	staged := filepath.Join(dir, temporary)
 	err := errors.Join(t.disk.sync(host.DirAt(dir)), checkMounts(filepath.Join(dir, name)))
 	if err == nil {
-		err = vacate(staged)
+		err = t.discard(staged)
 	}
 	if err == nil && exists(filepath.Join(dir, name)) {
 		err = t.disk.exchange(filepath.Join(dir, name), staged)
@@ -375,7 +384,7 @@ func (t *target) dropTree(dir, name, temporary string) error {
 		err = t.disk.sync(host.DirAt(dir))
 	}
 	if err == nil {
-		_ = removeTree(staged) // The next change meets any error.
+		_ = t.discard(staged) // The next change meets any error.
 	}
 	return err
 }
@@ -383,11 +392,17 @@ func (t *target) dropTree(dir, name, temporary string) error {
 // vacate frees a temporary name. What the agent may not remove, such as a directory that root has added, is moved aside,
 // since it must not hold up a change, or going back.
 func vacate(dir string) error {
-	if removeTree(dir) == nil {
+	if !exists(dir) || removeTree(dir) == nil {
 		return nil
 	}
+	return moveAside(dir)
+}
+
+const asideInfix = "-left-"
+
+func moveAside(dir string) error {
 	for n := 1; ; n++ {
-		if aside := fmt.Sprint(dir, "-left-", n); !exists(aside) {
+		if aside := fmt.Sprint(dir, asideInfix, n); !exists(aside) {
 			return os.Rename(dir, aside)
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +20,28 @@ func checkTrees() error { return nil }
 func ownerOf(info fs.FileInfo) owner {
 	stat := info.Sys().(*syscall.Stat_t)
 	return owner{int(stat.Uid), int(stat.Gid)}
+}
+
+func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+// readMounts reads each mount namespace once. A process that ends meanwhile has no mounts.
+func readMounts() (all []mount) {
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	seen := map[string]bool{}
+	for _, process := range processes {
+		namespace, err := os.Readlink(process + "/ns/mnt") // Only root can tell that of other users' processes.
+		if err == nil && seen[namespace] {
+			continue
+		}
+		info, err := os.ReadFile(process + "/mountinfo")
+		seen[namespace] = err == nil
+		for line := range strings.Lines(string(info)) {
+			if fields := strings.Fields(line); len(fields) > 4 && fields[3] != "/" {
+				all = append(all, mount{filepath.Base(process), fields[3], fields[4]})
+			}
+		}
+	}
+	return all
 }
 
 // exchange swaps two paths in one step, or renames the first if there is no second.

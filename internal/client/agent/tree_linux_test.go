@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -113,7 +115,7 @@ func TestADirectoryGoesBackOnAFullDisk(t *testing.T) {
 // offlineDir is offline for an agent that keeps a directory, and has applied a first version.
 func offlineDir(t *testing.T) *driver {
 	d := offline(t, "")
-	d.IsDir, d.target.isDir = true, true
+	d.IsDir, d.target.isDir, d.state.hooks = true, true, true
 	d.give(t, 1, string(bundleOf("old")))
 	return d
 }
@@ -156,4 +158,171 @@ func TestAnAgentRefusesContentsOfTheOtherKind(t *testing.T) {
 		o := (&Config{IsDir: test.isDir}).unpack(version{}, test.contents)
 		must.Equal(t, strings.Contains(o.terms.unfit, test.says), true)
 	}
+}
+
+// liveFactory makes a directory that no bundle could hold. Its program goes on writing to a log there.
+func (s *site) liveFactory() (isBack func() bool) {
+	s.isDir = true
+	s.edit("factory")
+	s.byHand(errors.Join(syscall.Mkfifo(s.path()+"/pipe", 0o600), os.WriteFile(s.path()+"/cache", make([]byte, 2<<20), 0o600)))
+	log := must.Get(os.Create(s.path() + "/log"))
+	s.t.Cleanup(func() { _ = log.Close() })
+	s.onMoment = func() { must.Get(log.WriteString("x")) }
+	factory := must.Get(os.Stat(s.path()))
+	return func() bool {
+		return os.SameFile(factory, must.Get(os.Stat(s.path()))) && exists(s.path()+"/pipe") && must.Get(os.Stat(s.path()+"/cache")).Size() == 2<<20
+	}
+}
+
+func TestGoingBackBringsBackTheFactorysVeryDirectory(t *testing.T) {
+	for _, firstRun := range []time.Duration{500 * time.Millisecond, 2 * time.Second, time.Minute} {
+		atSite(t, 0, func(s *site) {
+			isBack := s.liveFactory()
+			for _, versions := range [][]string{{"fails"}, {"fails again", "fails too"}} {
+				for _, contents := range versions {
+					s.commit(contents)
+					s.run(firstRun)
+				}
+				s.run(time.Minute)
+				s.expect("it is back", isBack(), true)
+				s.expect("the report", s.reported(), fmt.Sprint(len(s.chain), " failed hook, back to 0"))
+				s.hooks = nil
+				s.run(time.Minute)
+				s.expect("the hook's runs for what its program writes", len(s.hooks), 0)
+			}
+			s.apply("good")
+			s.ends("good", "good", "4 applied")
+			s.expect("what is left", s.litter(), "")
+		})
+	}
+}
+
+func TestADirectoryThatHasReplacedTheFactorysIsTheNextWayBack(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.liveFactory()
+		s.apply("fails")
+		s.after(time.Second, func() { s.byHand(os.Rename(s.path(), s.root+"/old")); s.edit("by hand") })
+		s.run(time.Minute)
+		s.apply("fails again")
+		s.expect("the directory", s.file(), "by hand")
+	})
+}
+
+func TestADisplacedVersionThatHasChangedIsNotBroughtBack(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		atSite(t, 0, func(s *site) {
+			s.isDir = true
+			s.apply("good")
+			s.duringHook(func() {
+				s.byHand(os.WriteFile(s.agent.target.displaced()+"/main", []byte("changed"), 0))
+				s.disk.full = isFull
+			})
+			s.apply("fails")
+			s.expect("the directory", s.file(), "good")
+			s.expect("the rejected tree is left", s.agent.target.copyNames()[sha256.Sum256(bundleOf("fails"))] != "" || exists(s.agent.target.displaced()), false)
+		})
+	}
+}
+
+// container starts a process with a directory mounted at another, and returns the path by which the test sees what it sees.
+func container(t *testing.T, from, to string) (view string, stop func()) {
+	cmd := exec.Command("sleep", "600")
+	if withMount(from, to, cmd.Start) != nil {
+		t.Skip("this user may not mount")
+	}
+	stop = func() { _ = cmd.Process.Kill(); _ = cmd.Wait() }
+	t.Cleanup(stop)
+	return fmt.Sprintf("/proc/%d/root%s", cmd.Process.Pid, to), stop
+}
+
+func TestAVersionThatAContainerDoesNotSeeIsNotApplied(t *testing.T) {
+	d := offlineDir(t)
+	view, stop := container(t, d.File+"/more", t.TempDir())
+	d.give(t, 2, string(bundleOf("new")))
+	must.Equal(t, d.state.trial() != nil && strings.Contains(d.state.keeper.failure, "still has the former directory mounted"), true)
+	must.Equal(t, exists(view+"/old"), true)
+
+	must.Do(d.write(t.Context(), writeFile{entry: *d.state.lastGood()}).err)
+	must.Do(d.target.checkUnshown())
+	must.Do(os.WriteFile(d.File+"/stray", nil, 0o600))
+	must.Do(d.write(t.Context(), writeFile{entry: *d.state.lastGood()}).err)
+	must.Do(d.target.tidyTrees(false))
+	must.Fail(t, d.target.checkUnshown(), "mount the directory above")
+	must.Equal(t, exists(view+"/old"), true) // A repair takes no files from it either.
+
+	stop()
+	must.Do(errors.Join(d.target.checkUnshown(), d.target.tidyTrees(false)))
+	must.Equal(t, len(must.Get(os.ReadDir(filepath.Dir(d.File)))), 2)
+}
+
+// The sandbox of a systemd service mounts a directory over itself.
+func TestAMountOverTheDirectoryItselfFailsNoVersion(t *testing.T) {
+	d := offlineDir(t)
+	view, _ := container(t, d.File, d.File)
+	d.give(t, 2, string(bundleOf("new")))
+	must.Equal(t, d.state.Done && exists(view+"/more/new"), true)
+}
+
+func TestAFirstBundleOpensUpNoFile(t *testing.T) {
+	for closed, want := range map[string]string{"": "1 applied", "main": "1 failed write", "more/good": "1 applied", ".": "1 applied"} {
+		atSite(t, 0, func(s *site) {
+			s.isDir = true
+			s.edit("good")
+			must.Do(os.Chmod(s.path(), 0o755))
+			if closed != "" {
+				must.Do(os.Chmod(filepath.Join(s.path(), closed), 0o700))
+			}
+			s.apply("good")
+			s.expect("the report", s.reported(), want)
+		})
+	}
+	dir := t.TempDir()
+	must.Do(errors.Join(os.Chmod(dir, 0o750), os.Mkdir(dir+"/tls", 0o700), os.WriteFile(dir+"/tls/key", nil, 0o644)))
+	must.Equal(t, isClosed(dir, must.Get(os.Stat(dir)), "tls/key"), true)
+}
+
+func TestAnAgentRefusesADirectoryThatHoldsItsOwnFiles(t *testing.T) {
+	d, elsewhere := offlineDir(t), t.TempDir()
+	must.Do(errors.Join(os.WriteFile(elsewhere+"/profile", nil, 0o600), os.Symlink(elsewhere+"/profile", d.File+"/link")))
+	d.Profile, d.ProfileFile = &ledgerlock.Profile{KeyFile: "key"}, elsewhere+"/profile"
+	must.Do(d.prepareForTrees())
+	for _, key := range []string{d.File + "/key", must.Get(filepath.Rel(elsewhere, d.File+"/key"))} {
+		d.Profile.KeyFile = key
+		must.Fail(t, d.prepareForTrees(), "its key must be elsewhere")
+	}
+	d.ProfileFile = d.File + "/link"
+	must.Fail(t, d.prepareForTrees(), "its profile must be elsewhere")
+}
+
+func TestOnlyOneAgentKeepsAPathWithinADirectory(t *testing.T) {
+	d := offlineDir(t)
+	inner, path := new(claim), d.File+"/more/old"
+	must.Fail(t, inner.hold(path), "another agent already keeps "+d.File)
+	must.Fail(t, Hold(path), "give that directory")
+	d.claim.release()
+	must.Fail(t, Hold(path), "give that directory")
+	must.Fail(t, Retry(path), "give that directory")
+	must.Do(inner.hold(path))
+	defer inner.release()
+	must.Fail(t, checkNoneKeptWithin(d.File), "another agent already keeps "+path)
+}
+
+func TestADirectoryFromAnOverlaysImageIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	var fromImage, madeSince error
+	err := withMount(dir, dir, func() error {
+		err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "")
+		for _, name := range []string{"image/app", "upper/new", "work", "etc"} {
+			err = errors.Join(err, os.MkdirAll(filepath.Join(dir, name), 0o755))
+		}
+		err = errors.Join(err, syscall.Mount("overlay", dir+"/etc", "overlay", 0, fmt.Sprintf("lowerdir=%s/image,upperdir=%[1]s/upper,workdir=%[1]s/work,redirect_dir=off", dir)))
+		fromImage = (&target{path: dir + "/etc/app", isDir: true}).checkReplaceable()
+		madeSince = (&target{path: dir + "/etc/new", isDir: true}).checkReplaceable()
+		return err
+	})
+	if err != nil {
+		t.Skip("this user can't mount an overlay:", err)
+	}
+	must.Fail(t, fromImage, "lower layer of an overlay")
+	must.Do(madeSince)
 }

@@ -32,7 +32,7 @@ type volatileDisk struct {
 	exchanges [][2]string // These have not been synced.
 }
 
-func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+func (d *volatileDisk) mounts() []mount { return nil }
 
 func (d *volatileDisk) flush(f *os.File) error {
 	if d.catchUp(); d.full {
@@ -45,7 +45,8 @@ func (d *volatileDisk) flush(f *os.File) error {
 
 func (d *volatileDisk) exchange(from, to string) error {
 	d.moment("exchange")
-	if strings.HasSuffix(from, ".tmp") || !strings.Contains(from, "-recovery") && strings.Contains(from, ".ledgerlock-") {
+	isNew := d.flushed[inodeOf(must.Get(os.Lstat(from)))] || !strings.HasSuffix(from, "-displaced") // Otherwise the displaced directory returns.
+	if strings.HasSuffix(from, ".tmp") || !strings.Contains(from, "-recovery") && strings.Contains(from, ".ledgerlock-") && isNew {
 		must.Do(filepath.Walk(from, func(_ string, info fs.FileInfo, err error) error {
 			if !d.flushed[inodeOf(info)] && info.Mode().Type() != fs.ModeSymlink {
 				d.unflushed = append(d.unflushed, inodeOf(info))
