@@ -125,3 +125,27 @@ func TestAnAgentStatesItsFailureAgainAfterAClonesSuccess(t *testing.T) {
 	eventually(t, "the clone has reported, and then the original", func() bool { return must(a.operator.Head(patient(t), "status")).Version == 3 })
 	a.reported("1 failed check")
 }
+
+func TestNoCommandSendsABundleToAnAgentThatMayBeOld(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	sh, bundle := c.admin(), newTree(t, map[string]string{"main": "one\n", ".ledgerlock-modes": "0644 /main\n"}).dir
+	a1 := sh.enroll("a1", "--write", "fleet/a1/")
+	sh.with("first").run(ok, "commit", "fleet/a1/config", "-")
+	agent := a1.spawn("agent", "fleet/a1/config", "--file", filepath.Join(t.TempDir(), "file"), "--report", "fleet/a1/status")
+	eventually(t, "the agent reports", func() bool { return sh.run(ok, "fleet", "status").said("1 current") })
+	agent.terminate()
+	report := sh.run(ok, "get", "fleet/a1/status").stdout.String()
+	a1.with(regexp.MustCompile(`"level":\d+,`).ReplaceAllString(report, "")).run(ok, "commit", "fleet/a1/status", "-")
+	id := sh.newID()
+	sh.run(ok, "commit", "fleet/a1/config", bundle, "--id", id) // The node remembers the level of the agent's connection.
+
+	c.each([]string{"node-1"}, c.Kill)
+	c.each([]string{"node-1"}, c.restart)
+	sh.run(ok, "commit", "fleet/a1/config", bundle, "--id", id)
+	sh.run(ok, "fleet", "status").says("may be older than 0.6")
+	sh.run(failed, "commit", "fleet/a1/config", bundle).says("nothing was sent", "agent-release=0.6")
+	sh.run(failed, "rollout", bundle, "--prefix", "fleet/", "--id", sh.newID()).says("nothing was sent", "agent-release=0.6")
+	sh.run(ok, "label", "a1", "agent-release=0.6")
+	sh.run(ok, "commit", "fleet/a1/config", bundle)
+}

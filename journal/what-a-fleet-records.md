@@ -31,9 +31,9 @@ Any appliance can write such a name under its own prefix. A record therefore cou
 
 A hotfix is a head with other contents than its file, by another name than the plan's author, under an ID that has no plan. All three are recorded facts. The plan stores the finding, so every run agrees.
 
-When the file has the hotfix's contents, the rollout could commit them again, and so make the head its own. That would run every appliance's hook for no change, the first time that a pipeline meets objects which an admin created. It was left out, and the next edit of that file needs `--overwrite` once.
+When the file has the hotfix's contents, the rollout could commit them again, and so make the head its own. That would run every appliance's hook for no change, the first time that a pipeline meets objects which an admin created. It was left out at first, and [that blocked later changes](bugs/copied-hotfix-blocks-later-changes.md).
 
-A revert is a rollout too. So a hotfix that a rollout has replaced, and its revert has put back, no longer counts as one.
+A revert is a rollout too. So a hotfix that a rollout has replaced, and its revert has put back, no longer counted as one, [which was a bug](bugs/reverted-hotfix-is-overwritten.md).
 
 ## Waiting for a trial
 

@@ -81,7 +81,7 @@ come last. It covers the objects and reports that this profile may read, and cha
 An appliance is current, behind, failed, held, scheduled, confirming, waiting (for its first version), unreported or unknown.
 One that has failed may be rolled_back. It is also online, off or contact_unknown, and cloned if it runs in two places
 at once. The nodes keep the last contact in memory, so it may not be known while one does not answer, or after one has
-restarted.
+crashed.
 
 --select and --by need the profile of an admin, of an operator, or of a name that may plan rollouts. A selector that matches
 nothing is an error. An operator sees the step at which an appliance has failed, but not the error.

@@ -37,7 +37,8 @@ Each name starts with ledgerlock_fleet_:
   label_appliances, label_contacts{key, value, state}
                              the same for each label: 10 keys, and for each the 50 values with most trouble, then (other)
   rollout_appliances, rollout_contacts{rollout, state}
-                             the same by the rollout that made the wanted version: the latest 10, then (other)
+                             the same by the rollout that made the wanted version: the latest 10, 10 older ones
+                             that are stopped, then (other)
   rollout_time_seconds{rollout, state, prefix, author, message}
                              when each of those was planned, with its state as in rollouts list
   known                      0 until the first count has ended, and whenever the latest has failed

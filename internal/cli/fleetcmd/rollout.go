@@ -62,8 +62,11 @@ It adds just the objects that it matched when the plan was made, and the rollout
 Appliances that were off before their wave, or that a technician holds, don't count, but a wave passes only once one
 of its appliances has applied the change. It waits for those that are scheduled, whatever --timeout is.
 The same command carries a stopped rollout on, from any machine.
-A run without --waves or --watch takes those of the plan. A run with --objects or --list stores no waves in the plan,
-so if it has any, each later run needs its own.
+Appliances count even if --from skips their objects as unchanged: those that have failed, and those that an unfinished
+rollout still awaits. A run without --waves or --watch takes those of the first run that had any, and no run waits less
+long for the silent. A run with --objects or --list stores no waves, so if it has any, the next run needs its own.
+A bundle or an approved change goes nowhere while fleet status marks one of its agents as older than 0.6, unless an admin
+has given that name the label agent-release=0.6.
 
 Exit codes: 0 every object committed. Otherwise the first that applies: 6 a wave did not pass,
 5 the ID belongs to another plan or other contents, 4 some object has no proof yet, 3 the ID is closed on

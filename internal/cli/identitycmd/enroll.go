@@ -27,8 +27,8 @@ The empty prefix covers every object. In prefixes and paths, {name} stands for t
 With --rollouts a writer may also plan and abort rollouts, and so take any ID that has no plan yet.
 Give that to pipelines and people, and never to an appliance.
 
-With --role admin the holder may do all but issue certificates. With --role operator it may only run
-status, page, keys status and shard list. With --role archiver it may only keep an archive. Each can be revoked.
+With --role admin the holder may do all but issue certificates. With --role operator it may see the cluster, the fleet
+and its rollouts, and abort those, but read no contents. With --role archiver it may only keep an archive. Each can be revoked.
 
 To narrow a name's rights, revoke it, and then enroll it with --readmit.
 

@@ -296,10 +296,12 @@ func (w *waves) stop(d decision) error {
 			"check those appliances, and then use a new ID, or allow that many more failures", len(w.unjudged))
 	}
 	var untried ringSet
-	if d == stopEmpty {
+	switch d {
+	case stopEmpty:
 		untried = w.rings.planned &^ w.standing.rings
-	} else if d == stopUnproven {
+	case stopUnproven:
 		untried = w.gate(false).leftOut(w.standing) &^ w.standing.proven
+	default:
 	}
 	if untried != 0 {
 		w.counts.Wave = w.waveNumber(untried.first().last(), math.MaxInt)

@@ -31,7 +31,7 @@ var (
 	labelAgents       = describe("label_contacts", "Appliances with a label and an agent, by their contact.", "key", "value", "state")
 	rolloutAppliances = describe("rollout_appliances", "Appliances whose wanted version is a rollout's, by state.", "rollout", "state")
 	rolloutAgents     = describe("rollout_contacts", "Those of them with an agent, by their contact.", "rollout", "state")
-	rolloutTime       = describe("rollout_time_seconds", "When one of the latest rollouts was planned.", "rollout", "state", "prefix", "author", "message")
+	rolloutTime       = describe("rollout_time_seconds", "When a recent or stopped rollout was planned.", "rollout", "state", "prefix", "author", "message")
 )
 
 // Handler serves /metrics.

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-// An operator may see every object's name, receipts and verdicts, and close IDs, which is all that an abort does.
+// An operator may see every object's name, receipts and verdicts, and close rollouts' IDs, which is all that an abort does.
 // It has no key, and no contents but what package redact makes of reports and plans.
 
 // permitOperator is for the calls on an object.
@@ -25,9 +25,14 @@ func permitOperator(who *pki.Identity, request *pb.Request) *pb.Reply {
 	return nil
 }
 
-// NeedsRedaction reports whether a call that has been admitted is an operator's read of contents.
-func (s *Sender) NeedsRedaction(request *pb.Request) bool {
-	return s.Who.Role == pki.Operator && request.GetRead().GetContents()
+// NeedsOperatorsService reports whether a call that has been admitted is for package redact: an operator's read of contents,
+// or its closure or ban of an ID anywhere but on that ID's own root.
+func (s *Sender) NeedsOperatorsService(request *pb.Request) bool {
+	if s.Who.Role != pki.Operator {
+		return false
+	}
+	_, isRoot := proof.IsPlanRoot(request.Object)
+	return request.GetRead().GetContents() || request.GetResolve() != nil && !isRoot || len(request.GetList().GetBan()) > 0
 }
 
 var noKey = make([]byte, seal.KeySize)

@@ -45,15 +45,15 @@ func (s *Sender) mayReadRoot(root string, sealed *pb.Sealed, secret []byte) bool
 	for _, wrap := range sealed.Transaction.Wraps {
 		packed, err := seal.Open(nil, sealed.Transaction, root, proof.KeyGeneration(wrap.Generation), seal.ObjectKey(sealed.Key), seal.ObjectSecret(secret))
 		if err == nil {
-			prefix, _, _, isPlan := proof.CutPlanPage(planNameIn(packed))
+			prefix, _, _, isPlan := proof.CutPlanPage(PlanNameIn(packed))
 			return !isPlan || s.Who.CanRead(prefix)
 		}
 	}
 	return false
 }
 
-// planNameIn returns the name in a root's contents, or "" if they are malformed.
-func planNameIn(packed []byte) string {
+// PlanNameIn returns the name in a root's contents, or "" if they are malformed.
+func PlanNameIn(packed []byte) string {
 	var root struct {
 		Name string `json:"body"`
 	}

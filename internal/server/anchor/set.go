@@ -54,12 +54,14 @@ type Set struct {
 	links              []*link
 	moved              []*pb.AnchorInfo // These are the links' anchors that have ever moved.
 	incarnation, nonce uint64
-	round              uint64        // This is the tag of the current round's claims.
-	record             *pb.Record    // This is the newest record. It is nil before the first sufficient round.
-	anchored           uint64        // This is the highest counter that a majority has stored. It is 0 until the node has joined.
-	hurried            bool          // The node has stopped waiting for the last anchors, which may know of a higher claim.
-	unknown            bool          // Enough anchors have answered to show that none has a record.
-	set                *pb.AnchorSet // This has the addresses that the links dial.
+	// previous is the incarnation of the record that this one started from.
+	previous uint64
+	round    uint64        // This is the tag of the current round's claims.
+	record   *pb.Record    // This is the newest record. It is nil before the first sufficient round.
+	anchored uint64        // This is the highest counter that a majority has stored. It is 0 until the node has joined.
+	hurried  bool          // The node has stopped waiting for the last anchors, which may know of a higher claim.
+	unknown  bool          // Enough anchors have answered to show that none has a record.
+	set      *pb.AnchorSet // This has the addresses that the links dial.
 	spares
 	confirmations
 	trials
@@ -102,6 +104,16 @@ func (s *Set) Join(ctx context.Context) (*pb.Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.record, nil
+}
+
+// Incarnations returns the node's last incarnation before this one, and this one. Both are 0 until it has a record.
+func (s *Set) Incarnations() (previous, current uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.record == nil {
+		return 0, 0
+	}
+	return s.previous, s.incarnation
 }
 
 // Store sends the node's promises, which must already be on its disk and never change afterwards,
@@ -250,6 +262,7 @@ func (s *Set) closeRound() {
 		if !s.heldTogether() {
 			return
 		}
+		s.previous = highest.Version.GetIncarnation()
 		s.record = highest.With(&pb.Stamp{Incarnation: s.incarnation, Counter: 1}, highest.Promises)
 	}
 	for _, l := range s.links {

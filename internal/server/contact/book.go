@@ -3,7 +3,7 @@
 // An agent names the marker of its report in each watch, so its node records which connection is whose (book.go). The time of a
 // connection's last request is one that package session keeps anyway, so neither a commit nor a heartbeat does any work here.
 // An agent that waits for its turn to connect polls by datagram, and names its marker in each poll.
-// Nothing is written to a disk. A node that is asked puts the question to every node (inquiry.go), and says that an
+// Only a clean stop writes the record to a disk (handover.go). A node that is asked puts the question to every node (inquiry.go), and says that an
 // agent is off only if all of them answer, and none can have forgotten it (judge.go).
 //
 // A node has one Book and one Service, which any goroutine may use.
@@ -56,6 +56,7 @@ type Book struct {
 	named         func(name string) []*session.Session
 	maxDepartures int
 	life          uint64 // This tells the record from those of the node's other processes.
+	startedAt     time.Duration
 
 	mu     sync.Mutex
 	conns  map[*session.Session]agentConn
@@ -64,6 +65,7 @@ type Book struct {
 	departed, departedEarlier map[agentKey]*visit
 	departedSince             time.Duration // Departed was empty at this time.
 	completeSince             time.Duration // No agent that was here after this time has been forgotten.
+	stamp                     uint32        // This changes whenever an agent may have been forgotten, and is never 0.
 }
 
 // agentConn is what an open connection's watches have said.
@@ -79,6 +81,7 @@ type visit struct {
 	session.Arrival
 	name           string
 	heard, noticed time.Duration
+	stamp          uint32 // This is set only for a visit that an earlier process has handed over.
 	heartbeat      time.Duration
 	ended          time.Duration // This is 0 while it is open.
 	dismissed      bool          // The node has ended it, which says nothing about the agent. So it is judged as if it were open.
@@ -90,7 +93,7 @@ type visit struct {
 // NewBook returns an empty record. Named is session.Set.Named.
 func NewBook(env *nodeenv.Env, named func(name string) []*session.Session) *Book {
 	return &Book{
-		Env: env, named: named, maxDepartures: maxDepartures, life: host.Random(),
+		Env: env, named: named, maxDepartures: maxDepartures, startedAt: env.Runtime.Elapsed(), life: host.Random(), stamp: 1,
 		conns: map[*session.Session]agentConn{}, agents: map[agentKey][]*session.Session{}, departed: map[agentKey]*visit{},
 	}
 }
@@ -99,13 +102,21 @@ func NewBook(env *nodeenv.Env, named func(name string) []*session.Session) *Book
 func (b *Book) Begin() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.completeSince = b.Runtime.Elapsed()
+	b.forgetUntil(b.Runtime.Elapsed())
 }
+
+func (b *Book) forgetUntil(when time.Duration) {
+	if when >= b.completeSince {
+		b.completeSince, b.stamp = when, stampOf(b.life+uint64(when))
+	}
+}
+
+func stampOf(n uint64) uint32 { return uint32(n%math.MaxUint32) + 1 }
 
 // FollowMap begins again when the cluster's nodes change. One that leaves takes its record with it,
 // and one that is new may have agents before every other node knows to ask it.
 func (b *Book) FollowMap(old, latest *pb.ClusterMap) {
-	if !slices.EqualFunc(old.GetNodes(), latest.Nodes, func(x, y *pb.NodeInfo) bool { return x.Id == y.Id }) {
+	if !slices.Equal(nodeIDs(old), nodeIDs(latest)) {
 		b.Begin()
 	}
 }
@@ -170,7 +181,7 @@ func (b *Book) NoteClosed(c *session.Session) {
 
 func (b *Book) noteDeparture(key agentKey, v *visit) {
 	if len(b.departed) >= b.maxDepartures {
-		b.completeSince = max(b.completeSince, b.departedSince)
+		b.forgetUntil(b.departedSince)
 		b.departedEarlier, b.departed, b.departedSince = b.departed, map[agentKey]*visit{}, v.ended
 	}
 	if last := b.departure(key); last == nil || last.heard <= v.heard { // A dead connection may end long after its successor.
@@ -237,7 +248,7 @@ func (b *Book) Sightings(call *pb.SightingsCall) *pb.Sightings {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	answer.CompleteForMs = millis(b.Runtime.Elapsed() - b.completeSince)
-	answer.RecordStamp = uint32((b.life+uint64(b.completeSince))%math.MaxUint32) + 1
+	answer.RecordStamp = b.stamp
 	return answer
 }
 
@@ -275,7 +286,7 @@ func (b *Book) describe(index int, v visit) *pb.Sighting {
 	s := &pb.Sighting{
 		Index: uint32(index), Presence: pb.Contact_OFF, Name: v.name, Place: &pb.Place{Machine: v.Machine, Process: v.Process},
 		OpenedAgoMs: millis(now - v.Opened), HeardAgoMs: millis(now - v.heard), OverdueAfterMs: millis(overdue), ReadLate: b.MayBeStale(v.heard),
-		Stamp: uint32(v.heard%math.MaxUint32) + 1, Overlaps: v.overlaps, WatchedReport: v.watchedReport, OwesReport: v.owesReport, Level: v.Level,
+		Stamp: cmp.Or(v.stamp, stampOf(uint64(v.heard))), Overlaps: v.overlaps, WatchedReport: v.watchedReport, OwesReport: v.owesReport, Level: v.Level,
 	}
 	if v.Address != nil {
 		s.Address = v.Address.String()

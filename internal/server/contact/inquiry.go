@@ -99,6 +99,7 @@ func (q *inquiry) contacts(markers []string) *pb.Contacts {
 	for i, sightings := range ofAgent {
 		contacts[i] = judge(sightings, all)
 		if last := contacts[i].Last; last != nil {
+			last.Stamp = stampOf(uint64(all.stamp + all.heard[i]))
 			if _, asked := places[last.Name]; !asked {
 				places[last.Name], names.Names = len(names.Names), append(names.Names, last.Name)
 			}
@@ -134,7 +135,7 @@ func (q *inquiry) gather(call *pb.SightingsCall, subjects int) ([][]*pb.Sighting
 		}
 	}
 	asking.Wait()
-	sightings, all := make([][]*pb.Sighting, subjects), coverage{completeForMs: math.MaxUint64}
+	sightings, all := make([][]*pb.Sighting, subjects), coverage{completeForMs: math.MaxUint64, heard: make([]uint32, subjects)}
 	q.unanswered = nil
 	for i, answer := range answers {
 		if node := q.nodes[i]; answer == nil {
@@ -143,9 +144,15 @@ func (q *inquiry) gather(call *pb.SightingsCall, subjects int) ([][]*pb.Sighting
 			all.completeForMs, all.shortest = answer.CompleteForMs, node.Name
 		}
 		all.stamp += answer.GetRecordStamp()
+		latest := map[uint32]*pb.Sighting{}
 		for _, s := range answer.GetSightings() {
-			if int(s.Index) < subjects {
-				sightings[s.Index] = append(sightings[s.Index], s)
+			if int(s.Index) >= subjects {
+				continue
+			}
+			sightings[s.Index] = append(sightings[s.Index], s)
+			if other := latest[s.Index]; other == nil || s.HeardAgoMs < other.HeardAgoMs {
+				all.heard[s.Index] += s.Stamp - other.GetStamp()
+				latest[s.Index] = s
 			}
 		}
 	}

@@ -21,6 +21,8 @@ type coverage struct {
 	shortest      string
 	// stamp is the sum of the records' stamps.
 	stamp uint32
+	// heard has, for each subject, the sum of the stamps of each node's latest sighting. So it changes with any contact, whatever the nodes' clocks say.
+	heard []uint32
 }
 
 // judge tells an agent's presence and last contact from all its sightings. One sighting can show that it is online.

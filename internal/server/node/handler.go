@@ -32,7 +32,7 @@ func (h *handler) Handle(conn *frontend.Conn, c *call.Call) {
 	switch {
 	case k.here != nil:
 		k.here(h, from, c)
-	case from.NeedsRedaction(c.Request):
+	case from.NeedsOperatorsService(c.Request):
 		h.redactor.Serve(c)
 	default:
 		h.router.Route(c, &h.batch)

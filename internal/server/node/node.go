@@ -205,6 +205,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Listener.Vouch(n.issuer.Vouch)
 	transport.JudgeFormerClients(c.Listener, n.formerClient)
 	n.agents.Begin()
+	n.adoptContacts()
 	n.Start(func() error { return c.Listener.Serve(n.accept) })
 
 	failed := c.Runtime.NewSignal()
@@ -223,6 +224,7 @@ func Run(ctx context.Context, c Config) error {
 	if err := context.Cause(n.Ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
+	n.handOverContacts()
 	return nil
 }
 

@@ -14,13 +14,14 @@ import (
 // maxReport is more than any report or marker takes. Larger contents stay at their leader, unless they are a plan's.
 const maxReport = 128 << 10
 
-// Service answers the reads of a node's operators.
+// Service answers the reads and the closures of a node's operators.
 type Service struct {
 	*nodeenv.Env
 	route func(*pb.Request, func(*pb.Reply))
 
 	mu            sync.Mutex
 	plans, others queue
+	prefixes      map[string]string // These are those of some plans, by the bytes of their IDs.
 }
 
 // queue has calls, and the goroutines that answer them. The limit on those bounds the contents that are open at once.
@@ -32,16 +33,21 @@ type queue struct {
 
 // New returns a node's service. Route is route.Router.Ask.
 func New(env *nodeenv.Env, route func(*pb.Request, func(*pb.Reply))) *Service {
-	return &Service{Env: env, route: route, plans: queue{maxWorkers: 8}, others: queue{maxWorkers: 512}}
+	return &Service{Env: env, route: route, plans: queue{maxWorkers: 8}, others: queue{maxWorkers: 512}, prefixes: map[string]string{}}
 }
 
-// Serve takes over an admitted read of contents. It never waits.
+// Serve takes over an admitted read of contents, closure or ban. It never waits.
 func (s *Service) Serve(c *call.Call) {
 	q := &s.others
 	if isOfPlan(c.Request.Object) {
 		q = &s.plans
 	}
 	s.mu.Lock()
+	if s.isKnownAbort(c.Request) {
+		s.mu.Unlock()
+		s.route(c.Request.CloneVT(), c.Answer)
+		return
+	}
 	defer s.mu.Unlock()
 	q.waiting = append(q.waiting, c)
 	if q.workers < q.maxWorkers {
@@ -54,8 +60,10 @@ func (s *Service) work(q *queue) {
 	for c := s.next(q); c != nil; c = s.next(q) {
 		if why := c.Replier.Unwanted(); why != "" {
 			c.Busy(why)
-		} else {
+		} else if c.Request.GetRead() != nil {
 			c.Answer(s.read(c.Request))
+		} else {
+			c.Answer(s.close(c.Request))
 		}
 	}
 }

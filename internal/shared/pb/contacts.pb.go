@@ -335,7 +335,7 @@ type Sighting struct {
 	HeardAgoMs     uint64                 `protobuf:"varint,7,opt,name=heard_ago_ms,json=heardAgoMs,proto3" json:"heard_ago_ms,omitempty"`
 	OverdueAfterMs uint64                 `protobuf:"varint,8,opt,name=overdue_after_ms,json=overdueAfterMs,proto3" json:"overdue_after_ms,omitempty"` // the longest that the client stays silent while it is in touch
 	ReadLate       bool                   `protobuf:"varint,9,opt,name=read_late,json=readLate,proto3" json:"read_late,omitempty"`                     // its last request may have waited through a pause of the node
-	Stamp          uint32                 `protobuf:"fixed32,10,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // differs after each request, and is never 0
+	Stamp          uint32                 `protobuf:"fixed32,10,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // differs after each request, and is never 0; in a Contact, also once any node has heard of the agent or forgotten any
 	Overlaps       []uint64               `protobuf:"fixed64,11,rep,packed,name=overlaps,proto3" json:"overlaps,omitempty"`                            // the machines and processes that an inquiry has found to run at once with this connection
 	WatchedReport  uint64                 `protobuf:"fixed64,12,opt,name=watched_report,json=watchedReport,proto3" json:"watched_report,omitempty"`    // the first 8 bytes, big-endian, of the hash after which the agent last watched its report; or 0
 	OwesReport     bool                   `protobuf:"varint,13,opt,name=owes_report,json=owesReport,proto3" json:"owes_report,omitempty"`              // as in the connection's last watch
@@ -777,6 +777,159 @@ func (x *Sightings) GetRecordStamp() uint32 {
 	return 0
 }
 
+// Handover is the record of agents that a node which stops cleanly leaves to its next process.
+type Handover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                            // the writer's
+	StoppedMs     int64                  `protobuf:"varint,3,opt,name=stopped_ms,json=stoppedMs,proto3" json:"stopped_ms,omitempty"`               // the node's clock; the other times count back from it
+	Nodes         []uint32               `protobuf:"varint,4,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`                                 // those of its map
+	CompleteForMs uint64                 `protobuf:"varint,5,opt,name=complete_for_ms,json=completeForMs,proto3" json:"complete_for_ms,omitempty"` // as in Sightings
+	RecordStamp   uint32                 `protobuf:"fixed32,6,opt,name=record_stamp,json=recordStamp,proto3" json:"record_stamp,omitempty"`        // as in Sightings
+	Agents        []*Handover_Agent      `protobuf:"bytes,7,rep,name=agents,proto3" json:"agents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_contacts_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_contacts_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_contacts_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Handover) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Handover) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Handover) GetStoppedMs() int64 {
+	if x != nil {
+		return x.StoppedMs
+	}
+	return 0
+}
+
+func (x *Handover) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Handover) GetCompleteForMs() uint64 {
+	if x != nil {
+		return x.CompleteForMs
+	}
+	return 0
+}
+
+func (x *Handover) GetRecordStamp() uint32 {
+	if x != nil {
+		return x.RecordStamp
+	}
+	return 0
+}
+
+func (x *Handover) GetAgents() []*Handover_Agent {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
+type Handover_Agent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // as in a SightingsCall
+	Last          *Sighting              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	HeartbeatMs   uint64                 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover_Agent) Reset() {
+	*x = Handover_Agent{}
+	mi := &file_contacts_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover_Agent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover_Agent) ProtoMessage() {}
+
+func (x *Handover_Agent) ProtoReflect() protoreflect.Message {
+	mi := &file_contacts_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover_Agent.ProtoReflect.Descriptor instead.
+func (*Handover_Agent) Descriptor() ([]byte, []int) {
+	return file_contacts_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Handover_Agent) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Handover_Agent) GetLast() *Sighting {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Handover_Agent) GetHeartbeatMs() uint64 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
+}
+
 var File_contacts_proto protoreflect.FileDescriptor
 
 const file_contacts_proto_rawDesc = "" +
@@ -845,7 +998,20 @@ const file_contacts_proto_rawDesc = "" +
 	"\tSightings\x122\n" +
 	"\tsightings\x18\x01 \x03(\v2\x14.ledgerlock.SightingR\tsightings\x12&\n" +
 	"\x0fcomplete_for_ms\x18\x02 \x01(\x04R\rcompleteForMs\x12!\n" +
-	"\frecord_stamp\x18\x03 \x01(\aR\vrecordStampB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\frecord_stamp\x18\x03 \x01(\aR\vrecordStamp\"\xe0\x02\n" +
+	"\bHandover\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"stopped_ms\x18\x03 \x01(\x03R\tstoppedMs\x12\x14\n" +
+	"\x05nodes\x18\x04 \x03(\rR\x05nodes\x12&\n" +
+	"\x0fcomplete_for_ms\x18\x05 \x01(\x04R\rcompleteForMs\x12!\n" +
+	"\frecord_stamp\x18\x06 \x01(\aR\vrecordStamp\x122\n" +
+	"\x06agents\x18\a \x03(\v2\x1a.ledgerlock.Handover.AgentR\x06agents\x1af\n" +
+	"\x05Agent\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
+	"\x04last\x18\x02 \x01(\v2\x14.ledgerlock.SightingR\x04last\x12!\n" +
+	"\fheartbeat_ms\x18\x03 \x01(\x04R\vheartbeatMsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_contacts_proto_rawDescOnce sync.Once
@@ -860,35 +1026,39 @@ func file_contacts_proto_rawDescGZIP() []byte {
 }
 
 var file_contacts_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_contacts_proto_goTypes = []any{
-	(Contact_Presence)(0), // 0: ledgerlock.Contact.Presence
-	(*Place)(nil),         // 1: ledgerlock.Place
-	(*ContactsCall)(nil),  // 2: ledgerlock.ContactsCall
-	(*Contacts)(nil),      // 3: ledgerlock.Contacts
-	(*Contact)(nil),       // 4: ledgerlock.Contact
-	(*Sighting)(nil),      // 5: ledgerlock.Sighting
-	(*SightingsCall)(nil), // 6: ledgerlock.SightingsCall
-	(*ConnectionID)(nil),  // 7: ledgerlock.ConnectionID
-	(*Replaced)(nil),      // 8: ledgerlock.Replaced
-	(*Overlap)(nil),       // 9: ledgerlock.Overlap
-	(*Sightings)(nil),     // 10: ledgerlock.Sightings
+	(Contact_Presence)(0),  // 0: ledgerlock.Contact.Presence
+	(*Place)(nil),          // 1: ledgerlock.Place
+	(*ContactsCall)(nil),   // 2: ledgerlock.ContactsCall
+	(*Contacts)(nil),       // 3: ledgerlock.Contacts
+	(*Contact)(nil),        // 4: ledgerlock.Contact
+	(*Sighting)(nil),       // 5: ledgerlock.Sighting
+	(*SightingsCall)(nil),  // 6: ledgerlock.SightingsCall
+	(*ConnectionID)(nil),   // 7: ledgerlock.ConnectionID
+	(*Replaced)(nil),       // 8: ledgerlock.Replaced
+	(*Overlap)(nil),        // 9: ledgerlock.Overlap
+	(*Sightings)(nil),      // 10: ledgerlock.Sightings
+	(*Handover)(nil),       // 11: ledgerlock.Handover
+	(*Handover_Agent)(nil), // 12: ledgerlock.Handover.Agent
 }
 var file_contacts_proto_depIdxs = []int32{
-	4, // 0: ledgerlock.Contacts.agents:type_name -> ledgerlock.Contact
-	0, // 1: ledgerlock.Contact.presence:type_name -> ledgerlock.Contact.Presence
-	5, // 2: ledgerlock.Contact.last:type_name -> ledgerlock.Sighting
-	5, // 3: ledgerlock.Contact.clones:type_name -> ledgerlock.Sighting
-	0, // 4: ledgerlock.Sighting.presence:type_name -> ledgerlock.Contact.Presence
-	1, // 5: ledgerlock.Sighting.place:type_name -> ledgerlock.Place
-	9, // 6: ledgerlock.SightingsCall.overlaps:type_name -> ledgerlock.Overlap
-	8, // 7: ledgerlock.SightingsCall.replaced:type_name -> ledgerlock.Replaced
-	5, // 8: ledgerlock.Sightings.sightings:type_name -> ledgerlock.Sighting
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: ledgerlock.Contacts.agents:type_name -> ledgerlock.Contact
+	0,  // 1: ledgerlock.Contact.presence:type_name -> ledgerlock.Contact.Presence
+	5,  // 2: ledgerlock.Contact.last:type_name -> ledgerlock.Sighting
+	5,  // 3: ledgerlock.Contact.clones:type_name -> ledgerlock.Sighting
+	0,  // 4: ledgerlock.Sighting.presence:type_name -> ledgerlock.Contact.Presence
+	1,  // 5: ledgerlock.Sighting.place:type_name -> ledgerlock.Place
+	9,  // 6: ledgerlock.SightingsCall.overlaps:type_name -> ledgerlock.Overlap
+	8,  // 7: ledgerlock.SightingsCall.replaced:type_name -> ledgerlock.Replaced
+	5,  // 8: ledgerlock.Sightings.sightings:type_name -> ledgerlock.Sighting
+	12, // 9: ledgerlock.Handover.agents:type_name -> ledgerlock.Handover.Agent
+	5,  // 10: ledgerlock.Handover.Agent.last:type_name -> ledgerlock.Sighting
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_contacts_proto_init() }
@@ -902,7 +1072,7 @@ func file_contacts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_contacts_proto_rawDesc), len(file_contacts_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

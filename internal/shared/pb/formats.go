@@ -55,6 +55,7 @@ const (
 	LogFormat       = 1
 	StoreFormat     = 1 // Opening one from before release 0.5 gives its values their second rows (store/values.go).
 	AccessLogFormat = 1
+	HandoverFormat  = 1 // A node ignores any other, since it can do without.
 	AnchorFormat    = 2 // Format 1 is read alike.
 
 	BackupFormat  = 5 // Formats 1 to 4 are read alike.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
 )
@@ -187,4 +188,46 @@ func TestEveryRunJudgesAWaveAlike(t *testing.T) {
 			trial.Judge(t, f.show(), n.Stopped != "", restarts)
 		})
 	}
+}
+
+func TestOnlyTheLastProcessesContactsOutlastARestart(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Applies)
+		f.runs("", "applied off applied")
+		for _, s := range f.nodes {
+			s.stopTime()
+			stopped := s.save()
+			s.start()
+			f.RunFor(overdue)
+			if restored { // The process that has run since the snapshot may have seen the appliance.
+				s.restore(stopped)
+				f.RunFor(overdue)
+			}
+		}
+		if restored {
+			f.runs(ledgerlock.StoppedSilent, "applied silent:maybe_off applied")
+			continue
+		}
+		f.runs("", "applied off applied")
+
+		f.a.stopTime()
+		f.startAgent(1, rollouts.IsCutOff)
+		f.RunFor(2 * overdue)
+		f.a.Skew -= time.Hour // It so takes its old contacts for newer ones.
+		f.a.start()
+		f.RunFor(overdue)
+		f.shows("applied silent applied")
+	}
+}
+
+func TestACrashOfANodeStopsNoRolloutForAnApplianceThatIsOff(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Applies)
+	f.runs("", "applied off applied")
+	f.a.restart()
+	f.RunFor(11 * time.Minute)
+	var broken error
+	if n := f.finish(f.startRun(f.operator())); n.Stopped != "" {
+		broken = fmt.Errorf("the rollout has stopped, with %d silent", n.Silent)
+	}
+	known.Issue(t, "node-crash-stops-good-rollout", broken)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -175,8 +176,9 @@ func TestAnOperatorAbortsARolloutUntilItIsRevoked(t *testing.T) {
 }
 
 func TestAnOperatorCanMarkARolloutOnlyAsAborted(t *testing.T) {
-	c := newCluster(t)
-	id := c.newID()
+	c := newFleetRig(t, rollouts.Applies)
+	c.storePlan()
+	id := c.plan.ID
 	plan := proof.NewPlanName("fleet/", id)
 	for mark, want := range map[string]pb.Reply_Status{
 		string(fleet.PhaseFinished): pb.Reply_DENIED, string(fleet.PhaseReverted): pb.Reply_DENIED, proof.WavesMark: pb.Reply_DENIED,
@@ -252,4 +254,20 @@ func TestAnOperatorSeesTheFleetAfterALoss(t *testing.T) {
 	seen := f.olga.survey(&f.memory)
 	must.Equal(t, strings.Count(seen, "current") < appliances, true)
 	must.Equal(t, seen, f.onCall().survey(nil))
+}
+
+func TestAnOperatorClosesOnlyARolloutsIDUnderItsPrefix(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies)
+	f.storePlan()
+	operator, other := pki.Identity{Role: pki.Operator, Name: "on-call"}, f.newID()
+	for _, c := range []struct {
+		id     ledgerlock.ID
+		prefix string
+		want   pb.Reply_Status
+	}{{other, "fleet/", pb.Reply_DENIED}, {f.plan.ID, "billing/", pb.Reply_DENIED}, {f.plan.ID, "fleet/", pb.Reply_OK}, {f.plan.ID, "billing/", pb.Reply_DENIED}} {
+		resolve := &pb.Request{Object: c.prefix + "x", Call: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: c.id[:]}}}
+		ban := &pb.Request{Call: &pb.Request_List{List: &pb.List{Prefix: []byte(c.prefix), Last: math.MaxUint64, Ban: c.id[:]}}}
+		must.Equal(t, f.send(operator, f.a, resolve).wait().Status, c.want)
+		must.Equal(t, f.send(operator, f.a, ban).wait().Status, c.want)
+	}
 }
