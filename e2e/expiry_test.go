@@ -37,3 +37,16 @@ func TestAMachineLosesItsOpenConnectionsWhenItsCertificateExpires(t *testing.T) 
 	c.admin().renew("30d", c.Path("node-1"))
 	check(t, c.WaitHealthy(patient(t)))
 }
+
+func TestAStrictStatusNamesAnExpiredAnchorUntilItIsRenewed(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin := c.admin()
+	admin.renew("1s", c.Path("anchor-1"))
+	eventually(t, "the status names it", func() bool {
+		status := admin.spawn("status", "--strict", "--quick")
+		return status.code() == failed && status.said("anchor-1: its certificate expired")
+	})
+	admin.renew("30d", c.Path("anchor-1"))
+	admin.run(ok, "status", "--strict", "--quick", "--wait", patience.String())
+}

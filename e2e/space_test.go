@@ -113,7 +113,7 @@ func (c cluster) servesAllButCommits(id string) {
 	refused := sh.newID()
 	sh.with("two").run(unknown, "commit", "a", "-", "--id", refused, "--timeout", "10s").says(noRoom)
 	sh.run(closed, "resolve", "a", refused)
-	sh.run(failed, "status", "--strict").says("short of disk space", "takes no new commits")
+	sh.run(failed, "status").says("short of disk space", "takes no new commits", "not healthy")
 	check(c.t, c.Crashed())
 }
 

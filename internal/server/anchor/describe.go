@@ -21,7 +21,7 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 			Unreached: l.life.GetUnreached(), MemoryFailed: l.life.GetMemoryFailed(),
 		}
 		if l.conn != nil {
-			described.Level = l.level
+			described.Level, described.ExpiresMs = l.level, l.expires
 		}
 		status.Anchors = append(status.Anchors, described)
 	}

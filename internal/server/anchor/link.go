@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -26,6 +27,7 @@ type link struct {
 	conn     *transport.Conn // This is nil unless the anchor's boot is known.
 	boot     uint64          // This is the boot of the anchor at the other end of conn.
 	level    uint32          // This is the feature level of its build.
+	expires  int64           // This is the end of its certificate in milliseconds, as this connection has told it, or 0.
 	problem  string          // This says why conn is nil.
 
 	owed  int           // The anchor owes this many answers.
@@ -113,6 +115,7 @@ func (s *Set) runConnection(ctx context.Context, l *link) error {
 		return errors.New("it has moved")
 	}
 	l.greeting, l.conn, l.boot, l.level = nil, conn, hello.Boot, hello.Level
+	l.expires = 0
 	s.connected(l)
 	s.mu.Unlock()
 	for {
@@ -122,6 +125,7 @@ func (s *Set) runConnection(ctx context.Context, l *link) error {
 		}
 		s.mu.Lock()
 		if l.conn == conn {
+			l.expires = cmp.Or(reply.ExpiresMs, l.expires)
 			s.received(l, reply)
 		}
 		s.mu.Unlock()

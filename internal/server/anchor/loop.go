@@ -42,6 +42,7 @@ type caller struct {
 	token   int
 	input   []byte // This is the start of a frame.
 	told    int    // This is the server's edition as of the last reply, or 0.
+	expires int64  // This is the expiry that it was last told of.
 
 	heard   time.Duration // This is when its last request was handled.
 	relayed []*pb.Relayed // These are sent at the end of the turn.
@@ -202,12 +203,17 @@ func (s *server) parse(c *caller) error {
 	}
 }
 
-// reply adds the life, if that has changed since the connection's last one.
+// reply adds the life and the certificate's expiry, if they have changed since the connection's last one.
 func (s *server) reply(c *caller, reply *pb.AnchorReply) {
 	if c.told != s.edition {
 		reply.Life = s.describeLife()
 	}
 	c.told = s.edition
+	if s.Expires != nil {
+		if at := s.Expires().UnixMilli(); at != c.expires {
+			reply.ExpiresMs, c.expires = at, at
+		}
+	}
 	s.out = transport.AppendFrame(s.out[:0], reply, 0)
 	s.write(c, s.out)
 }

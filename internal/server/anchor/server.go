@@ -39,6 +39,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Metrics    *Metrics // This may be nil.
 	Identify   Identify // This identifies Dir's files. If it is nil, the anchor keeps no witness.
+	// Expires gives the end of its certificate, which a renewal moves. A node's open connection would not show that. It may be nil.
+	Expires func() time.Time
 	// NewPoller drives the connections. If it is nil, it is transport.NewGoroutinePoller.
 	NewPoller transport.NewPoller
 	// IdleCores tells how much of one core the anchor has lately had no use for. If it is nil, the anchor asks for no rounds.

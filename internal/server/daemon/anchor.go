@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
@@ -33,6 +34,7 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,
 		Dir: records, Identify: identify, Logger: log, Metrics: metrics,
 		EndMemory: endMemory, IdleCores: host.IdleCores(1),
+		Expires: func() time.Time { return f.Credentials.Current().Identity.Expires },
 	}
 	memory, lock, err := folder.OpenMemory(base, f.Credentials)
 	if err != nil {

@@ -175,7 +175,7 @@ func (h *Host) strangeStore(inUse []*store.Store) (string, error) {
 		return "", nil
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if !strings.HasPrefix(name, "shard-") {
+		if name == ballastFile || name == inodeBallastDir || name == "lost+found" {
 			continue
 		}
 		i := slices.IndexFunc(inUse, func(s *store.Store) bool { return s.Dir() == h.StoreFS.PathJoin(h.StoreDir, name) })

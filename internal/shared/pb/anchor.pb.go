@@ -698,14 +698,15 @@ type AnchorReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	Status        AnchorReply_Status     `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.AnchorReply_Status" json:"status,omitempty"`
-	Claimed       uint64                 `protobuf:"varint,3,opt,name=claimed,proto3" json:"claimed,omitempty"`                 // the highest incarnation claimed
-	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`                    // answers a claim; absent if the anchor has none
-	Moved         []*AnchorInfo          `protobuf:"bytes,6,rep,name=moved,proto3" json:"moved,omitempty"`                      // answers a claim: the latest of what all the node's claims have said
-	SyncUs        int64                  `protobuf:"varint,7,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`     // how long the anchor's latest write to its disk took
-	HeldUs        int64                  `protobuf:"varint,8,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`     // how long ago the anchor read the request
-	Relayed       []*Relayed             `protobuf:"bytes,9,rep,name=relayed,proto3" json:"relayed,omitempty"`                  // in a frame that answers no request
-	RoundUs       int64                  `protobuf:"varint,10,opt,name=round_us,json=roundUs,proto3" json:"round_us,omitempty"` // the shortest time between one node's records that the anchor's processor can afford
-	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"`                      // in a connection's first reply, and whenever it has changed. It holds for the later replies too.
+	Claimed       uint64                 `protobuf:"varint,3,opt,name=claimed,proto3" json:"claimed,omitempty"`                         // the highest incarnation claimed
+	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`                            // answers a claim; absent if the anchor has none
+	Moved         []*AnchorInfo          `protobuf:"bytes,6,rep,name=moved,proto3" json:"moved,omitempty"`                              // answers a claim: the latest of what all the node's claims have said
+	SyncUs        int64                  `protobuf:"varint,7,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`             // how long the anchor's latest write to its disk took
+	HeldUs        int64                  `protobuf:"varint,8,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`             // how long ago the anchor read the request
+	Relayed       []*Relayed             `protobuf:"bytes,9,rep,name=relayed,proto3" json:"relayed,omitempty"`                          // in a frame that answers no request
+	RoundUs       int64                  `protobuf:"varint,10,opt,name=round_us,json=roundUs,proto3" json:"round_us,omitempty"`         // the shortest time between one node's records that the anchor's processor can afford
+	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"`                              // in a connection's first reply, and whenever it has changed. It holds for the later replies too.
+	ExpiresMs     int64                  `protobuf:"varint,1700,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // of its certificate, in a connection's first reply, and whenever that has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +809,13 @@ func (x *AnchorReply) GetLife() *AnchorLife {
 		return x.Life
 	}
 	return nil
+}
+
+func (x *AnchorReply) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
 }
 
 // AnchorSet lists the anchors that hold the records of the same nodes.
@@ -1792,7 +1800,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12)\n" +
-	"\x06relays\x18\x04 \x03(\v2\x11.ledgerlock.RelayR\x06relays\"\xd5\x03\n" +
+	"\x06relays\x18\x04 \x03(\v2\x11.ledgerlock.RelayR\x06relays\"\xf5\x03\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +
@@ -1804,7 +1812,9 @@ const file_anchor_proto_rawDesc = "" +
 	"\arelayed\x18\t \x03(\v2\x13.ledgerlock.RelayedR\arelayed\x12\x19\n" +
 	"\bround_us\x18\n" +
 	" \x01(\x03R\aroundUs\x12+\n" +
-	"\x04life\x18\xb6\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\"M\n" +
+	"\x04life\x18\xb6\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\x12\x1e\n" +
+	"\n" +
+	"expires_ms\x18\xa4\r \x01(\x03R\texpiresMs\"M\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -213,6 +213,7 @@ func (m *AnchorReply) CloneVT() *AnchorReply {
 	r.HeldUs = m.HeldUs
 	r.RoundUs = m.RoundUs
 	r.Life = m.Life.CloneVT()
+	r.ExpiresMs = m.ExpiresMs
 	if rhs := m.Moved; rhs != nil {
 		tmpContainer := make([]*AnchorInfo, len(rhs))
 		for k, v := range rhs {
@@ -930,6 +931,9 @@ func (this *AnchorReply) EqualVT(that *AnchorReply) bool {
 		return false
 	}
 	if !this.Life.EqualVT(that.Life) {
+		return false
+	}
+	if this.ExpiresMs != that.ExpiresMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2067,6 +2071,13 @@ func (m *AnchorReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiresMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresMs))
+		i--
+		dAtA[i] = 0x6a
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Life != nil {
 		size, err := m.Life.MarshalToSizedBufferVT(dAtA[:i])
@@ -3335,6 +3346,9 @@ func (m *AnchorReply) SizeVT() (n int) {
 	if m.Life != nil {
 		l = m.Life.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiresMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiresMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5304,6 +5318,25 @@ func (m *AnchorReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresMs", wireType)
+			}
+			m.ExpiresMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

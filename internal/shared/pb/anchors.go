@@ -1,6 +1,10 @@
 package pb
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+	"time"
+)
 
 // AnchorReview is what the nodes' reports say about one anchor. One that serves any node is warm, and holds every record.
 type AnchorReview struct {
@@ -36,10 +40,21 @@ func (s *ClusterStatus) ReviewAnchor(m *ClusterMap, name string) (r AnchorReview
 	return r
 }
 
+// ExpiryProblem says what is wrong with a machine whose certificate ends at some time, by this node's reckoning, if anything.
+func (n *NodeStatus) ExpiryProblem(expiresMs int64) string {
+	if expiresMs == 0 || expiresMs >= n.GetClockMs()-n.GetClockSkewMs() {
+		return ""
+	}
+	return fmt.Sprintf("its certificate expired at %s, so no new connection can be made: renew it", time.UnixMilli(expiresMs).UTC().Format(time.RFC3339))
+}
+
 // AnchorRisk says what could keep an anchor that is OK from returning by itself after a restart, if anything.
 func (s *ClusterStatus) AnchorRisk(m *ClusterMap, name string) string {
 	for _, node := range s.GetNodes() {
 		report := first(node.GetAnchors(), func(a *AnchorStatus) bool { return a.Name == name })
+		if problem := node.ExpiryProblem(report.GetExpiresMs()); problem != "" {
+			return problem
+		}
 		if report.GetMemoryFailed() {
 			return "it can't use its memory directory, so a restart counts as a reboot: see its log"
 		}

@@ -2309,7 +2309,8 @@ type AnchorStatus struct {
 	// These are as in AnchorLife.
 	Unreached     []string `protobuf:"bytes,521,rep,name=unreached,proto3" json:"unreached,omitempty"`
 	MemoryFailed  bool     `protobuf:"varint,522,opt,name=memory_failed,json=memoryFailed,proto3" json:"memory_failed,omitempty"`
-	Level         uint32   `protobuf:"varint,1000,opt,name=level,proto3" json:"level,omitempty"` // the feature level of its build, if the node is connected to it
+	Level         uint32   `protobuf:"varint,1000,opt,name=level,proto3" json:"level,omitempty"`                          // the feature level of its build, if the node is connected to it
+	ExpiresMs     int64    `protobuf:"varint,1700,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // of its certificate, if it has told the node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2410,6 +2411,13 @@ func (x *AnchorStatus) GetMemoryFailed() bool {
 func (x *AnchorStatus) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *AnchorStatus) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
 	}
 	return 0
 }
@@ -2988,7 +2996,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\xed\x02\n" +
+	"_known_map\"\x8d\x03\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
@@ -2999,7 +3007,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12\x1d\n" +
 	"\tunreached\x18\x89\x04 \x03(\tR\tunreached\x12$\n" +
 	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailed\x12\x15\n" +
-	"\x05level\x18\xe8\a \x01(\rR\x05levelB\b\n" +
+	"\x05level\x18\xe8\a \x01(\rR\x05level\x12\x1e\n" +
+	"\n" +
+	"expires_ms\x18\xa4\r \x01(\x03R\texpiresMsB\b\n" +
 	"\x06_movesJ\x04\be\x10fJ\x06\b\xb8\x02\x10\xb9\x02J\x06\b\x88\x04\x10\x89\x04\"\xcf\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

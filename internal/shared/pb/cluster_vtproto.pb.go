@@ -825,6 +825,7 @@ func (m *AnchorStatus) CloneVT() *AnchorStatus {
 	r.Retired = m.Retired
 	r.MemoryFailed = m.MemoryFailed
 	r.Level = m.Level
+	r.ExpiresMs = m.ExpiresMs
 	if rhs := m.Moves; rhs != nil {
 		tmpVal := *rhs
 		r.Moves = &tmpVal
@@ -2190,6 +2191,9 @@ func (this *AnchorStatus) EqualVT(that *AnchorStatus) bool {
 		return false
 	}
 	if this.Unknown != that.Unknown {
+		return false
+	}
+	if this.ExpiresMs != that.ExpiresMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4705,6 +4709,13 @@ func (m *AnchorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiresMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresMs))
+		i--
+		dAtA[i] = 0x6a
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Unknown {
 		i--
 		if m.Unknown {
@@ -5895,6 +5906,9 @@ func (m *AnchorStatus) SizeVT() (n int) {
 	}
 	if m.Unknown {
 		n += 3
+	}
+	if m.ExpiresMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiresMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12432,6 +12446,25 @@ func (m *AnchorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unknown = bool(v != 0)
+		case 1700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresMs", wireType)
+			}
+			m.ExpiresMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -207,13 +207,13 @@ func TestANodeIsNotPurgedWhileItCannotLeaveASegment(t *testing.T) {
 func TestAStoreThatIsKeptIsNamedForItsOldWraps(t *testing.T) {
 	c := newCluster(t)
 	c.giveRoots(c.nodes, oldRoot, newRoot)
-	must.Do(c.c.store.MkdirAll("store/shard-1-saved", 0o700))
+	must.Do(c.c.store.MkdirAll("store/old", 0o700))
 	must.Do(c.useRoot(newRoot))
 	must.Equal(t, c.purges(), false)
-	if n := c.rootKeys().Nodes[2]; !n.OldWrapsStay || !strings.Contains(n.OldWraps, "data/store/shard-1-saved") {
+	if n := c.rootKeys().Nodes[2]; !n.OldWrapsStay || !strings.Contains(n.OldWraps, "data/store/old") {
 		t.Errorf("the node says %+v", n)
 	}
-	must.Do(c.c.store.RemoveAll("store/shard-1-saved"))
+	must.Do(c.c.store.RemoveAll("store/old"))
 	must.Equal(t, c.purges(), true)
 }
 
