@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -135,60 +134,6 @@ type ReplicaStatus struct {
 	Unread bool `json:"unread,omitempty"`
 }
 
-// Healthy reports whether every shard serves, every replica has joined, and no node turns clients away.
-func (s *Status) Healthy() bool {
-	full := slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.TurnsClientsAway })
-	return len(s.Shards) > 0 && !full && !s.servesOnlyAdmins() && !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
-		return !shard.Serving || slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return !r.Joined })
-	})
-}
-
-func (s *Status) servesOnlyAdmins() bool { return s.UpgradeUnfinished && s.Level < pb.PreviousLevel }
-
-// Problems lists all that is wrong, and then the doubts.
-func (s *Status) Problems() []string { return slices.Concat(s.Faults(), s.Doubts()) }
-
-// Faults lists what is known to be wrong.
-func (s *Status) Faults() []string { return s.findings(false) }
-
-// Doubts lists what has not been shown to work in time. It may only be slow.
-func (s *Status) Doubts() []string { return s.findings(true) }
-
-func (s *Status) findings(doubts bool) (problems []string) {
-	addAs := func(doubt, wrong bool, who, problem string) {
-		if wrong && doubt == doubts {
-			problems = append(problems, who+": "+problem)
-		}
-	}
-	add := func(wrong bool, who, problem string) { addAs(false, wrong, who, problem) }
-	add(s.servesOnlyAdmins(), "the cluster", "it takes no commits and serves only admins, since its feature level is too old: "+pb.HowToUpgrade)
-	for _, n := range s.Nodes {
-		addAs(n.Unknown, n.Problem != "", n.Name, n.Problem)
-		add(n.TurnsClientsAway, n.Name, "it has no room for more clients, and turns them away: if that lasts, raise its limit on open files, or add nodes")
-	}
-	for _, a := range s.Anchors {
-		addAs(a.Unknown, a.Problem != "", a.Name, a.Problem)
-	}
-	for _, r := range s.Removals {
-		add(true, r.Node, r.Problem)
-	}
-	for _, l := range s.BrokenLinks {
-		addAs(l.Unknown, true, "the link from "+l.From+" to "+l.To, l.Problem)
-	}
-	for _, shard := range s.Shards {
-		name := shard.Name()
-		addAs(shard.Unknown, !shard.Serving || shard.Problem != "", name, cmp.Or(shard.Problem, "not serving"))
-		for _, r := range shard.Replicas {
-			add(!r.Joined, name+" on "+r.Node, cmp.Or(r.Problem, "not joined"))
-			add(r.Joined && r.Damage != "", name+" on "+r.Node, "its store is damaged, and waits to be rebuilt: "+r.Damage)
-			add(r.Joined && r.Seeking, name+" on "+r.Node, "it has damaged contents, and has yet to hear from a node that may have the last copy")
-			add(r.DamagedVersions > 0 && !r.Seeking, name+" on "+r.Node, fmt.Sprintf("%d versions have damaged contents that no peer could supply: audit names them", r.DamagedVersions))
-			addAs(true, r.Unread, name+" on "+r.Node, "it has not finished reading its store for damage: wait longer")
-		}
-	}
-	return problems
-}
-
 // Name is what messages call the shard.
 func (s ShardStatus) Name() string {
 	if s.ID == 0 {
@@ -246,9 +191,7 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Slow: slowness(n.GetSlowness()), Silent: n.GetClockMs() == 0, Unknown: n.GetUnknown(), TurnsClientsAway: f.GetTurnsClientsAway(),
 		CallsByDatagram: f.GetDatagrams().GetCalls(), CallsOverTLS: f.GetConnectionCalls(), NoDatagrams: link.Printable(f.GetDatagrams().GetOff()),
 	}
-	if at := n.GetIdentity().GetExpiresMs(); at > 0 && at < n.GetClockMs()-n.GetClockSkewMs() && s.Problem == "" {
-		s.Problem = fmt.Sprintf("its certificate expired at %s, so no new connection can be made: renew it", time.UnixMilli(at).UTC().Format(time.RFC3339))
-	}
+	s.Problem = cmp.Or(s.Problem, n.ExpiryProblem(n.GetIdentity().GetExpiresMs()))
 	if missing := n.GetIdentity().GetMissingRootKeys(); len(missing) > 0 && s.Problem == "" {
 		s.Problem = link.Printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))
 	}

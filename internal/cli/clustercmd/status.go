@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ func StatusCommand() *cobra.Command {
 		Short: "Show nodes, anchors, shards and keys",
 		Long: `Show nodes, anchors, shards and keys, with the reason for anything unhealthy.
 With zones, it also says what the loss of each would leave, and how to replace machines that don't answer.
-It exits 0 only if every shard serves and every replica has joined, and 4 if it can't tell in time.
+It exits 0 only if every shard takes commits and every replica has joined, and 4 if it can't tell in time.
 
 With --strict, every node also reads all of its stores, so that no unseen damage can make one disk the last copy.
 A large cluster needs --wait for that. Add --quick to leave it out, if you will only restart a machine and keep its disk.
@@ -97,7 +98,7 @@ func onlyLacksContents(s *admin.Status) bool {
 	lacking := 0 // Each of these replicas is one problem.
 	for _, shard := range s.Shards {
 		for _, r := range shard.Replicas {
-			if r.DamagedVersions > 0 {
+			if r.DamagedVersions > 0 && !r.Seeking {
 				lacking++
 			}
 		}
@@ -105,28 +106,17 @@ func onlyLacksContents(s *admin.Status) bool {
 	return lacking > 0 && len(s.Problems()) == lacking && s.Healthy() && !s.AccessUnconfirmed
 }
 
-// whyNot says why a status does not pass. It calls the cluster unhealthy only if a shard or a replica has said so.
+// whyNot says why a status does not pass. It calls the cluster unhealthy only for a fault, and never for a doubt.
 func whyNot(s *admin.Status, strict bool) error {
-	answers := map[string]bool{}
-	for _, n := range s.Nodes {
-		answers[n.Name] = !n.Silent
-	}
-	refuses, silent := len(s.Shards) == 0, false
-	for _, shard := range s.Shards {
-		refuses = refuses || !shard.Serving && !shard.Unknown
-		for _, r := range shard.Replicas {
-			refuses = refuses || !r.Joined && answers[r.Node]
-			silent = silent || !r.Joined && !answers[r.Node]
-		}
-	}
+	silent := slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return n.Silent })
 	faulty := strict && (len(s.Faults()) > 0 || s.AccessUnconfirmed)
 	switch {
 	case strict && onlyLacksContents(s):
 		return fmt.Errorf("nothing else is wrong, but for some versions %w", ledgerlock.ErrDamaged)
-	case refuses:
+	case s.KnownUnhealthy() && silent:
+		return cli.CodeUnhealthy.Errorf("the cluster is not healthy, and some nodes don't answer")
+	case s.KnownUnhealthy():
 		return cli.CodeUnhealthy.Errorf("the cluster is not healthy")
-	case silent:
-		return cli.CodeUnhealthy.Errorf("some nodes don't answer")
 	case faulty && s.Healthy():
 		return cli.CodeUnhealthy.Errorf("the cluster serves, but has problems")
 	case faulty:

@@ -42,12 +42,14 @@ func TestAFailedStatusSaysOnlyWhatItKnows(t *testing.T) {
 		change func(*admin.Status)
 		want   string
 	}{
-		"a silent shard":   {false, silentShard, "unknown: it is unknown"},
-		"a refusing shard": {false, func(s *admin.Status) { s.Shards[0].Serving = false }, "unhealthy: the cluster is not healthy"},
-		"a stale replica":  {false, func(s *admin.Status) { s.Shards[0].Replicas[0].Joined = false }, "unhealthy: the cluster is not healthy"},
+		"a silent shard":       {false, silentShard, "unknown: it is unknown"},
+		"a refusing shard":     {false, func(s *admin.Status) { s.Shards[0].Serving = false }, "unhealthy: the cluster is not healthy"},
+		"a stale replica":      {false, func(s *admin.Status) { s.Shards[0].Replicas[0].Joined = false }, "unhealthy: the cluster is not healthy"},
+		"a shard without room": {false, func(s *admin.Status) { s.Shards[0].Problem = "it takes no new commits" }, "unhealthy: the cluster is not healthy"},
+		"a node without room":  {false, func(s *admin.Status) { s.Nodes[0].TurnsClientsAway = true }, "unhealthy: the cluster is not healthy"},
 		"a silent node": {false, func(s *admin.Status) {
 			s.Nodes[0].Silent, s.Shards[0].Replicas[0].Joined = true, false
-		}, "unhealthy: some nodes don't answer"},
+		}, "unhealthy: the cluster is not healthy, and some nodes don't answer"},
 		"a silent anchor": {true, func(s *admin.Status) { s.Anchors[0].Problem, s.Anchors[0].Unknown = "slow", true }, "unknown: it is unknown"},
 		"an unread store": {true, func(s *admin.Status) { s.Shards[0].Replicas[0].Unread = true }, "unknown: it is unknown"},
 		"a lost anchor":   {true, func(s *admin.Status) { s.Anchors[0].Problem = "down" }, "unhealthy: the cluster serves, but has problems"},
@@ -68,6 +70,7 @@ func TestAFailedStatusSaysOnlyWhatItKnows(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := healthyStatus()
 			c.change(s)
+			must.Equal(t, passes(s, c.strict), false)
 			err := whyNot(s, c.strict)
 			must.Fail(t, fmt.Errorf("%s: %w", cli.CodeOf(err, nil), err), c.want)
 		})
