@@ -339,7 +339,7 @@ func (p *RestorePlan) Map(machines *pb.ClusterMap, seeds [][]byte, now time.Time
 	for i, shard := range m.Shards[1:] {
 		shard.Loss.Seed = seeds[i]
 	}
-	for _, s := range p.Shortened { // A position before the end of such a log no longer shows that a verdict has come through.
+	for _, s := range slices.Concat(p.Shortened, p.Doubted) { // A position before the end of such a log no longer shows that a verdict has come through.
 		for loss := m.Shards[1+s.Part].Loss; loss != nil; loss = loss.Earlier {
 			loss.RolledBack = true
 		}

@@ -543,6 +543,8 @@ func TestARestoreWithoutCutsPutsAllOfAnEarlierSourceInDoubt(t *testing.T) {
 		plan := must.Get(Decide(e))
 		must.Equal(t, [2]bool{doubts(plan, 0, w.decided[0]), len(plan.Shortened) == 0}, [2]bool{!rehearsal, true})
 		must.Equal(t, strings.Contains(fmt.Sprint(plan.Unknown), "no record says how much it kept"), true)
+		// No loss may go on from that source, whose seed would have no doubts.
+		must.Equal(t, must.Get(plan.Map(machinesTagged("new"), [][]byte{nil}, time.Time{})).Shards[1].Loss.RolledBack, !rehearsal)
 	}
 }
 

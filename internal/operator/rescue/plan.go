@@ -88,9 +88,15 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	}
 	target := cmp.Or(lost, newShard)
 	p.Part = partFor(b, target)
-	if err = checkDescent(b, cmp.Or(p.Part, b.Parts[0]), a.CA.Cluster[:], a.CA.Rehearsal() != "", v.Map, target); p.Part == nil && !errors.Is(err, errForeign) {
+	descends := func() error {
+		return checkDescent(b, cmp.Or(p.Part, b.Parts[0]), a.CA.Cluster[:], a.CA.Rehearsal() != "", v.Map, target)
+	}
+	switch err := descends(); {
+	case errors.Is(err, errForeign):
+		return nil, err
+	case p.Part == nil:
 		return nil, errUncovered(target)
-	} else if err != nil {
+	case err != nil && p.Part.Unproven() == 0: // Otherwise only a reading shows where the part ends for a new epoch.
 		return nil, err
 	}
 	p.Stored = p.Part
@@ -98,6 +104,9 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		p.Part, p.Census = earlier.Part, earlier.Census
 	} else if err := a.verifyPart(ctx, p); err != nil {
 		return p, err
+	}
+	if err := descends(); err != nil {
+		return nil, err
 	}
 	if !p.Census.holds(p.Part, target) {
 		return nil, p.source.errUncovered(ctx, target)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -20,6 +22,14 @@ func (l *Ledger) startLevel(shard *pb.ShardState, level uint32) error {
 	if level <= shard.Level {
 		return nil
 	}
+	if level >= pb.Level5 && shard.Level < pb.Level5 {
+		// Release 0.6 called a store complete after a cut, and after a salvage's holes without restating its openers.
+		holes, err := l.store.Holes()
+		if err != nil {
+			return err
+		}
+		shard.RestateAgain = len(holes) > 0 || slices.ContainsFunc(shard.Cuts, (*pb.Cut).GetForked)
+	}
 	shard.Level = level
 	if level >= pb.Level2 && shard.Keyring == nil { // A shard decides nothing before its first keys.
 		l.store.MarkComplete()
@@ -33,15 +43,21 @@ func (l *Ledger) startLevel(shard *pb.ShardState, level uint32) error {
 // None is taken while a split child may still copy the value that says how far they have come.
 func (l *Ledger) NeedsRestating() bool {
 	s := l.state.Load()
-	return s.Level >= pb.Level2 && s.Heir == 0 && s.Alarm == "" && !l.store.Complete()
+	return s.Level >= pb.Level2 && s.Heir == 0 && s.Alarm == "" && (s.RestateAgain || !l.store.Complete())
 }
 
 func (l *Ledger) restate(s *state, at Position) error {
 	if !l.NeedsRestating() {
 		return nil
 	}
+	if s.RestateAgain {
+		shard := s.CloneVT()
+		shard.RestateAgain = false
+		l.store.MarkIncomplete()
+		return l.save(shard)
+	}
 	d := decision{ledger: l, shard: s, at: at, Result: new(Result)}
-	return l.store.Restate(s.First, s.Last, func(o *store.Named) proof.Statement {
+	return l.store.Restate(s.First, s.Last, s.Level >= pb.Level5, func(o *store.Named) proof.Statement {
 		d.object, d.Object = o.Name, o.Object
 		return *d.state(proof.State, proof.ID{})
 	})

@@ -80,3 +80,39 @@ func TestRestatingWaitsForASplitAndLeavesOutTheChildsObjects(t *testing.T) {
 	}
 	must.Equal(t, s.unrecordedHeads(), 0)
 }
+
+// cutCopy goes on from a copy of the store that has lost the records of the entries after one.
+func (s *shard) cutCopy(kept uint64, asRelease06 bool) {
+	s.checkpoint()
+	cutter := store.NewCutter(func(_ string, _ uint32, index uint64) bool { return index <= kept })
+	s.eachRow(func(rows []*pb.Transfer_Row) { must.Do(cutter.Survey(rows)) })
+	cutter.Finish()
+	to := s.emptyStore()
+	rows := to.Import()
+	at := s.eachRow(func(some []*pb.Transfer_Row) { must.Do(rows.Add(cutter.Apply(some, ForkCuts))) })
+	must.Do(rows.Finish(at))
+	s.store = to
+	s.Ledger = must.Get(Open(s.info, to, s.roots))
+	if asRelease06 {
+		s.edit(func(state *pb.ShardState) { state.Level, state.Cuts = pb.Level4, []*pb.Cut{{Forked: true}} })
+		to.MarkComplete()
+		s.startLevel2()
+	}
+}
+
+func TestAStoreThatHasLostTheRecordOfAnOpenRestatesItsHeadAndItsOpeners(t *testing.T) {
+	for _, asRelease06 := range []bool{false, true} {
+		s := newShard(t)
+		s.startLevel2()
+		must.Do(s.apply(restate))
+		kept := s.index
+		s.want(openAs("a17", 1<<40, "1a", "0-"), "head v0, fence 1a")
+		s.cutCopy(kept, asRelease06)
+		must.Equal(t, s.unrecordedHeads() > 1, true)
+		for steps := 0; s.NeedsRestating(); steps++ {
+			must.Equal(t, steps < 2, true)
+			must.Do(s.apply(restate))
+		}
+		must.Equal(t, s.unrecordedHeads(), 0)
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 // Cutter takes the last records of some objects out of a whole copy of a store, and puts their heads back. Every other record keeps its position.
 // The result will do only for a new epoch, which fences every session, and whose floor makes the IDs that have gone too old to tell.
+// A head or an opener may keep a fence whose record has gone, so the result is not complete until it has restated them (fences.go).
 // It must see all the rows twice: first in Survey, and then in Apply. Finish comes in between.
 //
 // A retention may have dropped the version that would be the head again. That head then has a placeholder for its contents,
@@ -129,6 +130,8 @@ func (c *Cutter) Apply(rows []*pb.Transfer_Row, value func(name string, data []b
 			if row.Value = c.keptRecords(row); len(row.Value) == 0 {
 				row.Key = nil
 			}
+		case string(row.Key) == string(namedKey(valueRow, restatedName)) && len(c.dropped) > 0:
+			row.Key = nil
 		case row.Key[0] == valueRow:
 			row.Value = append(binary.AppendUvarint(nil, modifiedIn(row.Value)), value(string(row.Key[1:]), namedValue(row.Value))...)
 		case o == nil || !o.shortened:

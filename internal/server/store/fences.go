@@ -3,7 +3,7 @@ package store
 import "github.com/ledgerlock/ledgerlock/internal/shared/proof"
 
 // From feature level 2 on, every change of an object leaves a record: an Open that moves the fence leaves one of the kind State.
-// Earlier levels moved fences without one, and a salvage's holes may have taken some. Such a shard restates its objects,
+// Earlier levels moved fences without one, and a salvage's holes or a restore's cut may have taken some. Such a shard restates its objects,
 // by name and in steps: each gets a State record of how it stands.
 //
 // A store is complete once that has ended, or if it was never needed. Its heads are then a cache of its records (remake.go).
@@ -53,9 +53,16 @@ func (s *valueSet) MarkComplete() {
 	s.complete.Store(true)
 }
 
+// MarkIncomplete notes, as a change of the current entry, that the restating begins again.
+func (s *valueSet) MarkIncomplete() {
+	s.SetValue(restatedName, []byte{restatedThrough})
+	s.complete.Store(false)
+}
+
 // Restate takes the next step, unless the current entry has taken one. State returns the statement of an object as it stands.
 // Only the objects in a range of hashes count, since replicas differ in which others they still have after a split.
-func (s *Store) Restate(first, last uint64, state func(*Named) proof.Statement) error {
+// The openers follow the objects, unless they are left out, as they are below feature level 5.
+func (s *Store) Restate(first, last uint64, withOpeners bool, state func(*Named) proof.Statement) error {
 	progress, err := s.Value(restatedName)
 	if err != nil || isComplete(progress) || s.setByThisEntry(restatedName) {
 		return err
@@ -64,8 +71,12 @@ func (s *Store) Restate(first, last uint64, state func(*Named) proof.Statement) 
 	if len(progress) > 0 {
 		after = string(progress[1:])
 	}
+	end := endOfObjects("")
+	if withOpeners {
+		end = endOfOpeners
+	}
 	for restated := 0; ; {
-		objects, err := s.List("", after, RestateStep)
+		objects, err := s.list("", after, end, RestateStep)
 		if err != nil {
 			return err
 		}

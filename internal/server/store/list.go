@@ -21,9 +21,23 @@ const shortPage = 64
 // List returns the first objects, by name, that have a prefix and are above a name. It has fewer than limit
 // only if there are no more. Each is at least as new as it was at the call. It leaves out the openers.
 func (s *objectSet) List(prefix, after string, limit int) ([]Named, error) {
+	if proof.IsOpener(prefix) {
+		return nil, nil
+	}
+	return s.list(prefix, after, endOfObjects(prefix), limit)
+}
+
+// endOfObjects is above the name of every object with a prefix, and below those of the openers, which alone have the byte 0xff.
+func endOfObjects(prefix string) string { return prefix + "\xff" }
+
+// endOfOpeners is above every name. An opener's has at most two such bytes in a row.
+const endOfOpeners = "\xff\xff\xff"
+
+// list is List for the names before an end.
+func (s *objectSet) list(prefix, after, end string, limit int) ([]Named, error) {
 	// Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.
-	changed := s.listChanged(prefix, after, limit)
-	stored, err := s.listStored(prefix, after, limit)
+	changed := s.listChanged(prefix, after, end, limit)
+	stored, err := s.listStored(prefix, after, end, limit)
 	if len(changed) == 0 {
 		return stored, err
 	}
@@ -43,7 +57,7 @@ func (s *objectSet) List(prefix, after string, limit int) ([]Named, error) {
 
 // listChanged is List for the objects that have changed since the last checkpoint.
 // It searches them without the lock, which every commit needs.
-func (s *objectSet) listChanged(prefix, after string, limit int) []Named {
+func (s *objectSet) listChanged(prefix, after, end string, limit int) []Named {
 	var all []ref
 	s.mu.Lock()
 	for _, t := range s.tables() {
@@ -54,7 +68,7 @@ func (s *objectSet) listChanged(prefix, after string, limit int) []Named {
 	s.mu.Unlock()
 
 	var first []head
-	bound := "" // Once the page is full, no name from this one on can be in it.
+	bound := end // Once the page is full, no name from this one on can be in it.
 	trim := func() {
 		sortHeads(first)
 		if first = slices.Compact(first); len(first) > limit {
@@ -63,7 +77,7 @@ func (s *objectSet) listChanged(prefix, after string, limit int) []Named {
 	}
 	for _, r := range all {
 		o := objects.at(r)
-		if name := objects.names.of(o); name > after && (bound == "" || name < bound) && strings.HasPrefix(name, prefix) && !proof.IsOpener(name) {
+		if name := objects.names.of(o); name > after && name < bound && strings.HasPrefix(name, prefix) {
 			if first = append(first, head{name, o}); len(first) > 2*limit {
 				trim()
 			}
@@ -80,8 +94,8 @@ func (s *objectSet) listChanged(prefix, after string, limit int) []Named {
 	return page
 }
 
-func (s *objectSet) listStored(prefix, after string, limit int) (page []Named, err error) {
-	start, end := max(prefix, after+"\x00"), prefix+"\xff" // Only the name of an opener contains the byte 0xff.
+func (s *objectSet) listStored(prefix, after, end string, limit int) (page []Named, err error) {
+	start := max(prefix, after+"\x00")
 	if start >= end {
 		return nil, nil
 	}
@@ -121,7 +135,7 @@ func (s *objectSet) eachObject(visit func(*Object)) {
 	}
 	for after := ""; ; {
 		const page = 4096
-		rows, err := s.listStored("", after, page)
+		rows, err := s.listStored("", after, endOfObjects(""), page)
 		for i := range rows {
 			if !visited(rows[i].Name) {
 				visit(&rows[i].Object)

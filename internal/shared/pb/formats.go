@@ -31,6 +31,7 @@ const (
 
 	// Level5 came with release 0.7. It adds:
 	//   - the values by which a restore puts verdicts in doubt (store/doubts.go).
+	//   - the restating of openers. A shard with a hole or a forked cut in its past restates itself once more (ledger/legacy.go).
 	Level5 = 5
 
 	// Level is this build's.

@@ -86,12 +86,13 @@ type ShardState struct {
 	Heir          uint32                 `protobuf:"varint,50,opt,name=heir,proto3" json:"heir,omitempty"`           // a child that may still need this shard's rows of its range
 	Cancelled     uint32                 `protobuf:"varint,51,opt,name=cancelled,proto3" json:"cancelled,omitempty"` // the last child whose split was cancelled, from level 3 on
 	Retention     *Retention             `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
-	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"`    // absent unless the root key is being changed
-	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`       // its epoch is new, and has not been released
-	Cuts          []*Cut                 `protobuf:"bytes,62,rep,name=cuts,proto3" json:"cuts,omitempty"`        // one for each accepted loss in its past
-	Level         uint32                 `protobuf:"varint,300,opt,name=level,proto3" json:"level,omitempty"`    // the feature level that its log has started, from level 2 on
-	Bans          []*ShardState_Ban      `protobuf:"bytes,310,rep,name=bans,proto3" json:"bans,omitempty"`       // from level 3 on
-	Tenures       []*Tenure              `protobuf:"bytes,780,rep,name=tenures,proto3" json:"tenures,omitempty"` // the latest, oldest first, from level 3 on
+	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"`                                    // absent unless the root key is being changed
+	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`                                       // its epoch is new, and has not been released
+	Cuts          []*Cut                 `protobuf:"bytes,62,rep,name=cuts,proto3" json:"cuts,omitempty"`                                        // one for each accepted loss in its past
+	Level         uint32                 `protobuf:"varint,300,opt,name=level,proto3" json:"level,omitempty"`                                    // the feature level that its log has started, from level 2 on
+	Bans          []*ShardState_Ban      `protobuf:"bytes,310,rep,name=bans,proto3" json:"bans,omitempty"`                                       // from level 3 on
+	Tenures       []*Tenure              `protobuf:"bytes,780,rep,name=tenures,proto3" json:"tenures,omitempty"`                                 // the latest, oldest first, from level 3 on
+	RestateAgain  bool                   `protobuf:"varint,1500,opt,name=restate_again,json=restateAgain,proto3" json:"restate_again,omitempty"` // Its store may call itself complete, and not be. This is set by the start of level 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +237,13 @@ func (x *ShardState) GetTenures() []*Tenure {
 		return x.Tenures
 	}
 	return nil
+}
+
+func (x *ShardState) GetRestateAgain() bool {
+	if x != nil {
+		return x.RestateAgain
+	}
+	return false
 }
 
 // Tenure starts a run of entries that one leader made, or of the empty entries between two such runs.
@@ -1343,7 +1351,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\xc4\x04\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\xea\x04\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -1361,7 +1369,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x04cuts\x18> \x03(\v2\x0f.ledgerlock.CutR\x04cuts\x12\x15\n" +
 	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12/\n" +
 	"\x04bans\x18\xb6\x02 \x03(\v2\x1a.ledgerlock.ShardState.BanR\x04bans\x12-\n" +
-	"\atenures\x18\x8c\x06 \x03(\v2\x12.ledgerlock.TenureR\atenures\x1a-\n" +
+	"\atenures\x18\x8c\x06 \x03(\v2\x12.ledgerlock.TenureR\atenures\x12$\n" +
+	"\rrestate_again\x18\xdc\v \x01(\bR\frestateAgain\x1a-\n" +
 	"\x03Ban\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"7\n" +

@@ -64,6 +64,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Rewrap = m.Rewrap.CloneVT()
 	r.Held = m.Held
 	r.Level = m.Level
+	r.RestateAgain = m.RestateAgain
 	if rhs := m.Floor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -555,6 +556,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 				return false
 			}
 		}
+	}
+	if this.RestateAgain != that.RestateAgain {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1181,6 +1185,18 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestateAgain {
+		i--
+		if m.RestateAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5d
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Tenures) > 0 {
 		for iNdEx := len(m.Tenures) - 1; iNdEx >= 0; iNdEx-- {
@@ -2499,6 +2515,9 @@ func (m *ShardState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RestateAgain {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3471,6 +3490,26 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestateAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestateAgain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,6 +94,7 @@ func TestALossGivesNoVerdictForASalvagesUnprovenEntries(t *testing.T) {
 	c.RunFor(patience)
 	d.admin = adminID
 	must.Do(d.acceptLoss())
+	must.Do(d.acceptLoss()) // A repeat takes the source, though that reaches beyond the cut.
 	c.doubts(kept, unproven, kept.Receipt.Head())
 }
 
