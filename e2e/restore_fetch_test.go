@@ -90,12 +90,12 @@ func TestNodesFetchFromABucketAndOnlyThenIsTheOldClusterEnded(t *testing.T) {
 	if retired() {
 		t.Fatal("the old cluster was ended before every node had verified its shards")
 	}
-	// The first node is gone by the time that the map is due, so the command stops just there.
-	check(t, nodes[0].Kill())
+	// The second node is gone by the time that the map is due, so the command stops just there.
+	check(t, nodes[1].Kill())
 	serve(t, nodes[2].cmd.Args[2])
 	check(t, second.willSay("giving the nodes their map").Kill())
 	eventually(t, "the old cluster has been ended", retired)
-	serve(t, nodes[0].cmd.Args[2])
+	serve(t, nodes[1].cmd.Args[2])
 	var made struct{ Profile string }
 	check(t, json.Unmarshal([]byte(admin.run(ok, append(restore, "--json")...).stdout.String()), &made))
 	serveAll(t, dir, "anchor-")

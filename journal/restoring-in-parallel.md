@@ -110,3 +110,18 @@ With so few nodes, 90% is the last. The first three hosts began 4 to 6 s late, s
 
 The source sends every byte three times. If one replica of each shard fetched, and passed its pages on, a source like this one would allow three times the rate, but each node would also send twice what it fetches. That is not built.
 Beyond that it is the processors. A fifth of a node's time goes to SHA-256, of each annex, each page and the rows, and it parses every record three times.
+
+## Two copies of the directory
+
+A lock keeps two commands out of one `--dir`, but not out of its copies. Those have the same tag, so neither a node nor the admins' record can tell a copy from a repeat. Only the first option below was in a release, and only the last was built since.
+
+| Option | Why not |
+|---|---|
+| A warning in the manual | Both commands could exit 0, with no shard's data. |
+| A node refuses other orders once it has verified one | A killed command must be repeatable from another source, as with `--up-to`. |
+| A secret in the directory | A copy has it too. |
+| The first node hands out fencing numbers before any order | No node could begin until that one is installed, and its lost disk would lock the others. |
+| One final claim, once the map is stored | The loser could write to the record after the winner, and the record goes by a tag's last claim. |
+| **Claims that any run replaces, renewed after reading the record, and made final at the first node** | Chosen. The winner is also the last to write to the record. |
+
+A later run may replace the stores of other nodes while the first is being bound. An order determines its stores, so the winner has those nodes fetch them again, and nothing has to be undone.

@@ -89,17 +89,12 @@ func advisingOnDamage(cmd *cobra.Command) *cobra.Command {
 		if errors.Is(err, archive.ErrFormerCA) {
 			return fmt.Errorf("%w\nA node that was removed may have signed it. Unless a thief of the old CA's key could write to the archive, add: --trust-former-ca", err)
 		}
-		var lastSound string
-		if damage, ok := errors.AsType[*archive.DamagedError](err); ok {
-			lastSound = damage.LastSound
-		} else if node, ok := errors.AsType[*fetch.NodeError](err); ok {
-			if lastSound = node.LastSound; lastSound == "" {
-				return fmt.Errorf("%w\nMend that, and repeat the command. Each node's user must be able to read a source's directory, at the same path. "+
-					"If the nodes can't reach the source, stop them, and restore into another directory without --fetch", err)
-			}
+		if errors.As(err, new(*fetch.NodeError)) {
+			return fmt.Errorf("%w\nMend that, and repeat the command. Each node's user must be able to read a source's directory, at the same path. "+
+				"If the nodes can't reach the source, stop them, and restore into another directory without --fetch", err)
 		}
-		if lastSound != "" {
-			return fmt.Errorf("%w\nTo give up all that follows, revocations too, add: --up-to %s\nIf the cluster still runs, make a new base with \"backup follow --new-base\"", err, lastSound)
+		if damage, ok := errors.AsType[*archive.DamagedError](err); ok && damage.LastSound != "" {
+			return fmt.Errorf("%w\nTo give up all that follows, revocations too, add: --up-to %s\nIf the cluster still runs, make a new base with \"backup follow --new-base\"", err, damage.LastSound)
 		}
 		return err
 	}

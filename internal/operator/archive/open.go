@@ -139,6 +139,44 @@ func OpenAt(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA
 	return b, err
 }
 
+// CheckSegment reads one segment and all its annexes, and checks that they follow the segment before. It fails as Read would.
+func CheckSegment(ctx context.Context, store backup.Store, ca *pki.CA, name string, options ...Option) error {
+	s := newSource(store, ca, options...)
+	id, number, ok := parseName(name)
+	if !ok {
+		return fmt.Errorf("%q is not the name of a segment", name)
+	}
+	if err := s.checkSegment(ctx, id, number); err != nil {
+		return s.explain(ctx, err)
+	}
+	return nil
+}
+
+func (s source) checkSegment(ctx context.Context, id baseID, number uint64) error {
+	found, err := s.read(ctx, id, number, whole)
+	if err != nil {
+		return err
+	}
+	before := emptyTip(id, found.FirstBounds...)
+	if number > 1 {
+		if before, err = s.tipAt(ctx, id, number-1); err != nil {
+			return err
+		}
+	}
+	state := before.next()
+	for i := range found.Annexes {
+		pages, err := s.readAnnex(ctx, found, i)
+		if err != nil {
+			return err
+		}
+		if err := state.addAll(pages); err != nil {
+			return found.damaged(err)
+		}
+	}
+	_, err = before.extendFrom(state, found)
+	return err
+}
+
 // Pin returns all that another machine needs to open the same layers with OpenAt, however the archive grows, and to know them.
 func (b *Base) Pin() *pb.FetchOrder_Archive {
 	pin := &pb.FetchOrder_Archive{Segment: b.tip.name(), Hash: b.tip.hash, Ca: b.verifier.CA().Certificate.Raw, TrustFormerCa: b.trustsFormerCA}

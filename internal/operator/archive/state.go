@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -18,6 +19,7 @@ import (
 // both go by them, so the one writes nothing that the other would refuse. A page that is refused changes nothing.
 type state struct {
 	*pb.ArchiveState
+	sizes   sizes
 	epoch   uint32
 	segment uint64 // The pages are going into the segment with this number.
 	// neededMap is the newest version that a node had when it signed one of that segment's records.
@@ -36,7 +38,7 @@ var (
 
 // next returns a copy that takes the pages of the next segment.
 func (s *state) next() *state {
-	return &state{ArchiveState: s.CloneVT(), epoch: s.epoch, segment: s.segment + 1}
+	return &state{ArchiveState: s.CloneVT(), sizes: maps.Clone(s.sizes), epoch: s.epoch, segment: s.segment + 1}
 }
 
 func (s *state) add(p page) error {
@@ -46,7 +48,11 @@ func (s *state) add(p page) error {
 	if !s.wanted.needPage(p) {
 		return nil
 	}
-	return s.addRecords(p.records)
+	if err := s.addRecords(p.records); err != nil {
+		return err
+	}
+	s.sizes[[2]uint64{p.records.Next.GetFirst(), p.records.Next.GetLast()}] += int64(p.size)
+	return nil
 }
 
 func (s *state) addAll(pages []page) error {

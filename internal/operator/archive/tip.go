@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -13,6 +14,7 @@ import (
 type tip struct {
 	segment // This has no pages.
 	state   *pb.ArchiveState
+	sizes   sizes
 }
 
 // emptyTip comes before a base's first segment. Its ranges start at 0, and at each of some rising bounds.
@@ -22,7 +24,7 @@ func emptyTip(base baseID, bounds ...uint64) *tip {
 		state.Ranges = append(state.Ranges, &pb.ArchiveState_Range{Position: &pb.RecordsPosition{First: first, Last: next - 1}, Values: new(pb.ValuesCursor)})
 		first = next
 	}
-	return &tip{segment{SegmentHeader: &pb.SegmentHeader{Epoch: base.epoch, Base: base.number, FirstBounds: bounds}}, state}
+	return &tip{segment{SegmentHeader: &pb.SegmentHeader{Epoch: base.epoch, Base: base.number, FirstBounds: bounds}}, state, sizes{{0, math.MaxUint64}: 0}}
 }
 
 func (t *tip) ready() bool  { return t.Stage != pb.SegmentHeader_BUILDING }
@@ -30,7 +32,7 @@ func (t *tip) closed() bool { return t.Stage == pb.SegmentHeader_CLOSED }
 
 // next returns the state that takes the pages of the next segment.
 func (t *tip) next() *state {
-	return (&state{ArchiveState: t.state, epoch: t.Epoch, segment: t.Number}).next()
+	return (&state{ArchiveState: t.state, sizes: t.sizes, epoch: t.Epoch, segment: t.Number}).next()
 }
 
 var errUnlinked = errors.New("it does not follow the segment before it")
@@ -43,8 +45,9 @@ func (t *tip) extendFrom(state *state, s *segment) (*tip, error) {
 	if !bytes.Equal(s.Previous, t.hash) || t.closed() {
 		return nil, s.damaged(errUnlinked)
 	}
-	after := &tip{segment{SegmentHeader: s.SegmentHeader, hash: s.hash}, s.State}
+	after := &tip{segment{SegmentHeader: s.SegmentHeader, hash: s.hash}, s.State, state.sizes}
 	if !s.hasBody {
+		after.sizes = sizesIn(s.SegmentHeader)
 		return after, nil
 	}
 	if err := state.addAll(s.pages); err != nil {
@@ -80,7 +83,7 @@ func (s source) tipAt(ctx context.Context, base baseID, number uint64) (*tip, er
 	if len(from.State.GetRanges()) == 0 {
 		return nil, from.damaged(errUnlinked)
 	}
-	t := &tip{*from, from.State}
+	t := &tip{*from, from.State, sizesIn(from.SegmentHeader)}
 	for err == nil && t.Number < number {
 		t, err = s.advance(ctx, t)
 	}

@@ -171,7 +171,7 @@ func (w *writer) write(ctx context.Context, d draft) error {
 		w.discard(ctx, d.annexes)
 		return err
 	}
-	written := &tip{segment{SegmentHeader: header, hash: hash[:]}, d.after.ArchiveState}
+	written := &tip{segment{SegmentHeader: header, hash: hash[:]}, d.after.ArchiveState, d.after.sizes}
 	head := encodeHead(&pb.SealedHeader{Header: encoded, Seal: seal.signed})
 	err = w.persist(ctx, written.name(), len(head)+len(data), func(ctx context.Context) error { return w.tryToCreate(ctx, written, head, data) })
 	if errors.Is(err, errOvertaken) {
@@ -203,7 +203,7 @@ func (w *writer) nextHeader(d draft, body *pb.BodyDigest) *pb.SegmentHeader {
 		h.ReadyIn, h.ReadyMs = h.Number, wholeUntil(after)
 	}
 	if w.sinceState += int(body.Bytes); h.Number == 1 || len(h.Annexes) > 0 || h.Number >= h.StateIn+stateEvery || w.sinceState >= stateShare*after.SizeVT() {
-		h.State, h.StateIn, w.sinceState = after, h.Number, 0
+		h.State, h.Sizes, h.StateIn, w.sinceState = after, d.after.sizes.encode(), h.Number, 0
 	}
 	return h
 }

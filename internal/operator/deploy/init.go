@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
+	"github.com/ledgerlock/ledgerlock/internal/operator/fetch"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -111,7 +112,7 @@ func create(dir string, t *topology.Topology, machines []string, begin func(scra
 	if err == nil && c.attempt != nil {
 		err = c.tidy()
 	}
-	if repeatable = err != nil && c.attempt != nil && !errors.Is(err, errUnfinishedReplaced); repeatable {
+	if repeatable = err != nil && c.attempt != nil && !errors.Is(err, errUnfinishedReplaced) && !errors.Is(err, fetch.ErrTaken); repeatable {
 		return nil, fmt.Errorf("%w. The cluster has been made: mend that, and repeat the command to finish it", err)
 	} else if err != nil {
 		for _, name := range names {

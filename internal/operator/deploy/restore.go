@@ -41,9 +41,10 @@ type Restore struct {
 	rootKeys seal.RootKeys
 	// lock is that of seedsDir, or of fetchingDir.
 	lock io.Closer
-	// note is that of the nodes which an earlier run has written, or nil. Orders are what the nodes have fetched.
+	// note is that of the nodes which an earlier run has written, or nil. Orders are what the nodes have fetched, and run is as in fetch.Command.
 	note   *fetchNote
 	orders map[string]*pb.FetchOrder
+	run    string
 	// surveyed is the retention by which the source's censuses count the contents that stay dropped.
 	surveyed time.Duration
 	// places are maps with the addresses at which to look for the old clusters.

@@ -127,7 +127,7 @@ func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) er
 		}
 	}
 	if r.Fetched != nil {
-		return writeStart(scratch, &pb.FetchStart{Map: m, AccessLog: log, Orders: r.orders})
+		return writeStart(scratch, &pb.FetchStart{Map: m, AccessLog: log, Orders: r.orders, UnboundRun: r.run})
 	}
 	for _, node := range m.Nodes {
 		if err := accesslog.Seed(host.DirAt(filepath.Join(scratch, node.Name, folder.DataDir, folder.LogDir)), log); err != nil {
@@ -325,7 +325,7 @@ var errUnfinishedReplaced = errors.New("a later restore has made another cluster
 // announce comes just before the folders appear, and fails if another restore has replaced their cluster.
 func (a *Attempt) announce(ctx context.Context, admin *profile.Profile, record *adminrecord.Record, o RestoreOptions) (err error) {
 	if a.Fetched { // This may wait for long, so the record is asked afterwards. The nodes can do nothing without their anchors.
-		err = startNodes(ctx, admin, o.Dir, o.Progress)
+		err = startNodes(ctx, admin, o)
 	}
 	if err != nil || a.Rehearsal {
 		return err

@@ -3,6 +3,7 @@ package deploy
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,7 +34,8 @@ import (
 //  2. The nodes verify their parts, and report the censuses.
 //  3. The plan is made again, with those. It must be the one that the admin has confirmed.
 //
-// The nodes get their map from the attempt's own file, so no repeat can give them another. The anchors' folders appear only after that.
+// The nodes get their map from the attempt's own file, so no repeat can give them another, and package fetch keeps copies of the directory from that.
+// The anchors' folders appear only after that.
 
 // FetchOptions are for a restore whose nodes fetch their own shards.
 type FetchOptions struct {
@@ -120,9 +122,20 @@ func (r *Restore) readManifestOnly(ctx context.Context) error {
 
 func commanderName(tag string) string { return "restore-" + tag }
 
-func newCommand(issuer *pki.Issuer, tag string, progress func(string)) (fetch.Command, error) {
+func newCommand(issuer *pki.Issuer, tag string, o RestoreOptions) (fetch.Command, error) {
 	credentials, err := issuer.Issue(pki.Identity{Role: pki.Admin, Name: commanderName(tag)}, time.Now())
-	return fetch.Command{Runtime: host.Real, Network: transport.ClientTLS(credentials), Progress: progress}, err
+	if err != nil {
+		return fetch.Command{}, err
+	}
+	source, err := place.OpenWithTimeout(o.Fetch.From, o.timeout())
+	if err != nil {
+		return fetch.Command{}, err
+	}
+	cas, err := place.LinkCAs(o.Fetch.From)
+	return fetch.Command{
+		Runtime: host.Real, Network: transport.ClientTLS(credentials), Progress: o.Progress, Run: rand.Text(), Source: source, BucketCAs: cas,
+		Link: func(ctx context.Context, name string) (string, error) { return place.Link(ctx, source, name) },
+	}, err
 }
 
 // fetch takes the three steps.
@@ -135,18 +148,11 @@ func (r *Restore) fetch(ctx context.Context, c newCluster) (err error) {
 	if err != nil {
 		return err
 	}
-	command, err := newCommand(c.issuer, r.tag, r.options.Progress)
+	command, err := newCommand(c.issuer, r.tag, r.options)
 	if err != nil {
 		return err
 	}
-	from := r.options.Fetch.From
-	if command.Source, err = place.OpenWithTimeout(from, r.options.timeout()); err != nil {
-		return err
-	}
-	if command.BucketCAs, err = place.LinkCAs(from); err != nil {
-		return err
-	}
-	command.Link = func(ctx context.Context, name string) (string, error) { return place.Link(ctx, command.Source, name) }
+	r.run = command.Run
 	r.orders = rescue.Orders(ctx, r.source, r.Evidence.Source, m, contentsLast(m.Settings).Milliseconds())
 	if r.Fetched, err = command.Fetch(ctx, m, r.orders); err != nil {
 		return fmt.Errorf("this run has left the old cluster as it was, since not every part is verified: %w", err)
@@ -154,7 +160,13 @@ func (r *Restore) fetch(ctx context.Context, c newCluster) (err error) {
 	for i, shard := range r.Fetched.Shards {
 		r.Evidence.Censuses[i] = rescue.CensusOf(shard)
 	}
-	return r.decideWithCensuses(ctx)
+	if err := r.decideWithCensuses(ctx); err != nil {
+		return err
+	}
+	if err := command.Renew(ctx, m, r.orders); err != nil {
+		return fmt.Errorf("this run has left the old cluster as it was: %w", err)
+	}
+	return nil
 }
 
 func (r *Restore) decideWithCensuses(ctx context.Context) error {
@@ -274,9 +286,30 @@ func writeStart(scratch string, start *pb.FetchStart) error {
 	return host.WriteFile(dir, startFile, data)
 }
 
+// bindNodes makes sure that the nodes take no other map than an attempt's. If another run has taken them, it gives the attempt up,
+// so that a repeat begins afresh.
+func bindNodes(ctx context.Context, command fetch.Command, dir string, start *pb.FetchStart) error {
+	scratch := filepath.Join(dir, unfinishedDir)
+	if start.UnboundRun == "" {
+		return nil
+	}
+	err := command.Bind(ctx, start)
+	if errors.Is(err, fetch.ErrTaken) {
+		err = fmt.Errorf("this run makes no cluster: %w", err)
+		for _, name := range append(caFiles(), filepath.Join(unfinishedDir, attemptFile)) { // The attempt has put these there.
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+		}
+		return err
+	} else if err != nil {
+		return err
+	}
+	start.UnboundRun = ""
+	return writeStart(scratch, start)
+}
+
 // startNodes gives an attempt's map to its nodes, and to any of their folders that are still in the directory.
-func startNodes(ctx context.Context, admin *profile.Profile, dir string, progress func(string)) error {
-	start := new(pb.FetchStart)
+func startNodes(ctx context.Context, admin *profile.Profile, o RestoreOptions) error {
+	start, dir := new(pb.FetchStart), o.Dir
 	data, err := os.ReadFile(filepath.Join(dir, unfinishedDir, startFile))
 	if err == nil {
 		err = start.UnmarshalVT(data)
@@ -289,8 +322,11 @@ func startNodes(ctx context.Context, admin *profile.Profile, dir string, progres
 	if err != nil {
 		return err
 	}
-	command, err := newCommand(issuer, note.Tag, progress)
+	command, err := newCommand(issuer, note.Tag, o)
 	if err != nil {
+		return err
+	}
+	if err := bindNodes(ctx, command, dir, start); err != nil {
 		return err
 	}
 	if err := command.Start(ctx, start); err != nil {

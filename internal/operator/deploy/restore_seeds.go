@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,13 +77,15 @@ type NodeRoom struct {
 // A node that fetches has no such seeds.
 const diskPerData, diskPerFetched = 3, 2
 
-// sizeOf is that of a part's data. Before it has been read, an archive's part is taken to have its hashes' share of the bytes.
-func (r *Restore) sizeOf(i int) int64 {
-	part := r.Evidence.Source.Parts[i]
-	if a, ok := r.source.(*rescue.Archive); ok && r.options.Fetch != nil {
-		return int64(float64(a.Bytes) * float64(part.Shard.Last-part.Shard.First) / math.MaxUint64)
+// sizeOf is that of some parts' data, by their places.
+func (r *Restore) sizeOf(parts []int) (bytes int64) {
+	if a, ok := r.source.(*rescue.Archive); ok && r.options.Fetch != nil { // It has not been read.
+		return a.BytesOf(parts)
 	}
-	return part.Bytes - r.dropped(i)
+	for _, i := range parts {
+		bytes += r.Evidence.Source.Parts[i].Bytes - r.dropped(i)
+	}
+	return bytes
 }
 
 // Room estimates the space from the sizes of the source's parts.
@@ -102,12 +103,13 @@ func (r *Restore) Room() (room Room) {
 	}
 	shards := control.Place(m.Nodes, len(parts), int(m.Settings.Replicas))[1:]
 	for _, node := range m.Nodes {
-		var data int64
+		var own []int
 		for i, shard := range shards {
 			if shard.MemberOn(node.Id) != nil {
-				data += r.sizeOf(i)
+				own = append(own, i)
 			}
 		}
+		data := r.sizeOf(own)
 		room.Nodes = append(room.Nodes, NodeRoom{node.Name, data, factor * data})
 	}
 	return room

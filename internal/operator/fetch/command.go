@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -33,17 +34,19 @@ type Command struct {
 	// Progress is called a few times a second.
 	Progress func(step string)
 
-	// The rest is only for Fetch. Link gives one for an object of the source, and BucketCAs is as in pb.FetchCall.
+	// The rest is not for Start. Run is random, and tells this run of the command from every other.
+	Run string
+	// Link gives one for an object of the source, and BucketCAs is as in pb.FetchCall.
 	Source    blob.Store
 	Link      func(ctx context.Context, name string) (string, error)
 	BucketCAs []byte
 }
 
-// NodeError is a node's own account of its failure.
+// NodeError is a node's own account of its failure. It says nothing of the source, which the node may see through a mirror that lags.
 type NodeError struct {
 	Node, Failure string
-	// LastSound is as in archive.DamagedError.
-	LastSound string
+	// damagedSegment is as in pb.FetchReport.
+	damagedSegment string
 }
 
 func (e *NodeError) Error() string { return fmt.Sprintf("%s reports: %s", e.Node, e.Failure) }
@@ -64,12 +67,17 @@ type peer struct {
 }
 
 // Fetch returns once every node of a map has verified the stores of its order, and those of each shard agree.
+// It fails with an archive.DamagedError only for damage that it has read itself.
 func (c Command) Fetch(ctx context.Context, m *pb.ClusterMap, orders map[string]*pb.FetchOrder) (*Fetched, error) {
-	peers, err := c.withEach(ctx, m.Nodes, describeFetching, func(ctx context.Context, p *peer, s *session) error {
+	return c.fetch(ctx, m, orders, &pb.FetchClaim{Run: c.Run}, describeFetching)
+}
+
+func (c Command) fetch(ctx context.Context, m *pb.ClusterMap, orders map[string]*pb.FetchOrder, claim *pb.FetchClaim, describe func([]*peer) string) (*Fetched, error) {
+	peers, err := c.withEach(ctx, m.Nodes, describe, func(ctx context.Context, p *peer, s *session) error {
 		if s == nil {
-			return fmt.Errorf("%s runs with a map already, so it can't be fetched into: stop it, and restore into another directory", p.Name)
+			return errHasMap(p)
 		}
-		call := &pb.FetchCall{Order: orders[p.Name], BucketCas: c.BucketCAs}
+		call := &pb.FetchCall{Order: orders[p.Name], BucketCas: c.BucketCAs, Claim: claim}
 		for {
 			report, err := s.exchange(call)
 			if err != nil || report.Result != nil {
@@ -81,10 +89,28 @@ func (c Command) Fetch(ctx context.Context, m *pb.ClusterMap, orders map[string]
 			}
 		}
 	})
-	if err != nil {
+	if failure, ok := errors.AsType[*NodeError](err); ok && failure.damagedSegment != "" {
+		return nil, c.checkDamage(ctx, failure, orders[failure.Node].GetArchive())
+	} else if err != nil {
 		return nil, err
 	}
 	return compare(m, orders, peers)
+}
+
+// checkDamage reads the segment that a node has called damaged. It returns the damage if that is the archive's, and otherwise the node's failure.
+func (c Command) checkDamage(ctx context.Context, failure *NodeError, pinned *pb.FetchOrder_Archive) error {
+	c.Progress("reading " + failure.damagedSegment)
+	ca, err := pki.ParseCA(pinned.GetCa())
+	if err == nil {
+		err = archive.CheckSegment(ctx, c.Source, ca, failure.damagedSegment, archive.TrustFormerCA(pinned.TrustFormerCa))
+	}
+	switch {
+	case err == nil:
+		return fmt.Errorf("%w. That segment is sound when this command reads it, so the node sees another copy of the archive, or one that lags", failure)
+	case errors.As(err, new(*archive.DamagedError)):
+		return err
+	}
+	return fmt.Errorf("%w. This command could not check that: %w", failure, err)
 }
 
 // compare makes sure that the replicas of each shard start alike.
@@ -139,9 +165,9 @@ func (c Command) list(ctx context.Context, q *pb.FetchQuestion) (page []*pb.Fetc
 	return page, nil
 }
 
-// Start gives each node the map and the access log, unless it runs already. The caller must never give one node two different maps.
+// Start gives each node the map and the access log, unless it runs already. Bind must have succeeded for that map.
 func (c Command) Start(ctx context.Context, start *pb.FetchStart) error {
-	describe := func([]*peer) string { return "giving the nodes their map" }
+	describe := func([]*peer) string { return givingMap }
 	_, err := c.withEach(ctx, start.Map.Nodes, describe, func(ctx context.Context, p *peer, s *session) error {
 		if s == nil {
 			return nil
@@ -239,8 +265,11 @@ func (s *session) exchange(call transport.Outgoing) (*pb.FetchReport, error) {
 	if err := s.conn.Receive(report, transport.MaxFrame); err != nil {
 		return nil, brokenError{err}
 	}
+	if report.Taken {
+		return nil, fmt.Errorf("%s: %w", s.Name, ErrTaken)
+	}
 	if report.Failure != "" {
-		return nil, &NodeError{s.Name, report.Failure, report.LastSound}
+		return nil, &NodeError{s.Name, report.Failure, report.DamagedSegment}
 	}
 	s.report.Store(report)
 	return report, nil

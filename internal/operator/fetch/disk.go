@@ -134,7 +134,7 @@ func (n *Node) takeMap(order *pb.FetchOrder, start *pb.FetchStart) error {
 		err = n.SaveMap(start.Map)
 	}
 	if err == nil {
-		_ = n.LogDir.Remove(resultFile) // Nothing reads it once there is a map.
+		_, _ = n.LogDir.Remove(resultFile), n.LogDir.Remove(claimFile) // Nothing reads them once there is a map.
 	}
 	return err
 }

@@ -6,7 +6,8 @@
 //  2. answers its questions about the source, with lists of names and with links that expire;
 //  3. compares the results of each shard's nodes;
 //  4. ends the old cluster (package deploy);
-//  5. gives it the map, with which it starts as any node does.
+//  5. binds it to its own map, against commands that run from copies of its directory (claim.go);
+//  6. gives it the map, with which it starts as any node does.
 //
 // Invariants:
 //   - A node's file of results exists only while its stores are those of the order that the file names, verified and durable.

@@ -41,11 +41,13 @@ type Node struct {
 	// SaveMap durably puts the first map in the folder.
 	SaveMap func(*pb.ClusterMap) error
 
-	// A new connection closes the latest. Whoever has the turn owns job and started.
+	// A new connection closes the latest. Whoever has the turn owns the fields after it.
 	latest  atomic.Pointer[transport.Conn]
 	turn    *host.Semaphore
 	job     *job
 	started bool
+	// displaced has the runs whose claims others have replaced. They are refused, so two commands don't take turns for ever.
+	displaced []string
 }
 
 // job is the work on one order.
@@ -138,7 +140,7 @@ func (n *Node) serve(ctx context.Context, conn *transport.Conn, receive func(tra
 			failure = n.takeOrder(ctx, call)
 		}
 		if failure != nil {
-			conn.Send(&pb.FetchReport{Failure: failure.Error()})
+			conn.Send(&pb.FetchReport{Failure: failure.Error(), Taken: errors.Is(failure, ErrTaken)})
 		} else {
 			conn.Send(n.report(ctx, call.Answers))
 		}
@@ -166,6 +168,9 @@ func (n *Node) start(order *pb.FetchOrder, start *pb.FetchStart) error {
 
 // takeOrder goes on with a job that has the same order, unless that has failed.
 func (n *Node) takeOrder(ctx context.Context, call *pb.FetchCall) error {
+	if err := n.takeClaim(call.Claim, call.OnlyIfLatest); err != nil {
+		return err
+	}
 	digest := digestOf(call.Order)
 	if n.job != nil && bytes.Equal(n.job.order, digest) && n.job.outcome.Load().GetFailure() == "" {
 		return nil
@@ -204,7 +209,7 @@ func outcomeOf(result *pb.FetchResult, err error) *pb.FetchReport {
 	}
 	outcome := &pb.FetchReport{Failure: err.Error()}
 	if damage, ok := errors.AsType[*archive.DamagedError](err); ok {
-		outcome.LastSound = damage.LastSound
+		outcome.DamagedSegment = damage.Segment
 	}
 	return outcome
 }
@@ -230,6 +235,6 @@ func (n *Node) report(ctx context.Context, answers []*pb.FetchAnswer) *pb.FetchR
 	outcome := j.outcome.Load()
 	return &pb.FetchReport{
 		Questions: j.source.questions(), DoneBytes: j.done.Load(), TotalBytes: j.total.Load(), ElapsedMs: (n.Runtime.Elapsed() - j.began).Milliseconds(),
-		Result: outcome.GetResult(), Failure: outcome.GetFailure(), LastSound: outcome.GetLastSound(), RootKeys: n.RootKeys(),
+		Result: outcome.GetResult(), Failure: outcome.GetFailure(), DamagedSegment: outcome.GetDamagedSegment(), RootKeys: n.RootKeys(),
 	}
 }

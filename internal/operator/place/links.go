@@ -3,6 +3,7 @@ package place
 import (
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -159,8 +160,9 @@ func (d *linkedDownload) request() (err error) {
 		d.reached.Store(true)
 		return nil
 	}
-	_ = reply.Body.Close() // It has been read.
-	if reply.StatusCode == http.StatusNotFound {
+	defer reply.Body.Close()
+	var refusal struct{ Code string }
+	if reply.StatusCode == http.StatusNotFound && xml.NewDecoder(reply.Body).Decode(&refusal) == nil && refusal.Code == "NoSuchKey" { // No other code speaks of the object.
 		return fs.ErrNotExist
 	}
 	return fmt.Errorf("%s answers %q, and sends no object", request.URL.Host, reply.Status)

@@ -3,6 +3,7 @@ package place
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"net/http"
 	"strings"
 	"testing"
@@ -36,4 +37,29 @@ func TestALinkReaderOutlastsAnOutageOnceItHasReachedTheBucket(t *testing.T) {
 		must.Equal(t, opensDespite(9*time.Minute), true)
 		must.Equal(t, opensDespite(11*time.Minute), false)
 	})
+}
+
+// bucketLacking answers the first request with a 404 that has a code.
+type bucketLacking struct {
+	bucketDownUntil
+	code string
+}
+
+func (b *bucketLacking) RoundTrip(r *http.Request) (*http.Response, error) {
+	if b.code == "" {
+		return b.bucketDownUntil.RoundTrip(r)
+	}
+	body := "<Error><Code>" + b.code + "</Code></Error>"
+	b.code = ""
+	return &http.Response{StatusCode: http.StatusNotFound, Body: io.NopCloser(strings.NewReader(body))}, nil
+}
+
+func TestOnlyNoSuchKeySaysThatALinksObjectIsMissing(t *testing.T) {
+	for code, want := range map[string]error{"NoSuchKey": fs.ErrNotExist, "NoSuchBucket": nil} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &LinkReader{transport: &bucketLacking{code: code}}
+			_, err := r.Open(t.Context(), func() (string, error) { return "https://bucket.example/part", nil })
+			must.Equal(t, err, want)
+		})
+	}
 }

@@ -201,7 +201,9 @@ type SegmentHeader struct {
 	StateIn   uint64        `protobuf:"varint,15,opt,name=state_in,json=stateIn,proto3" json:"state_in,omitempty"`
 	CurrentMs int64         `protobuf:"varint,16,opt,name=current_ms,json=currentMs,proto3" json:"current_ms,omitempty"` // the follower knew of nothing older that the base lacks; only the lag goes by this
 	// In the first segment: the hashes at which the base's ranges start before any page, apart from 0. A shard that refuses then holds up no other.
-	FirstBounds   []uint64 `protobuf:"fixed64,19,rep,packed,name=first_bounds,json=firstBounds,proto3" json:"first_bounds,omitempty"`
+	FirstBounds []uint64 `protobuf:"fixed64,19,rep,packed,name=first_bounds,json=firstBounds,proto3" json:"first_bounds,omitempty"`
+	// With the state, unless release 0.6 or an earlier one wrote it: how much the base has of each range that it has had. Only a restore's plan goes by this.
+	Sizes         []*RangeSize `protobuf:"bytes,20,rep,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,74 @@ func (x *SegmentHeader) GetFirstBounds() []uint64 {
 	return nil
 }
 
+func (x *SegmentHeader) GetSizes() []*RangeSize {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+// RangeSize counts the bytes of the pages of records that had exactly these hashes.
+type RangeSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeSize) Reset() {
+	*x = RangeSize{}
+	mi := &file_archive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeSize) ProtoMessage() {}
+
+func (x *RangeSize) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeSize.ProtoReflect.Descriptor instead.
+func (*RangeSize) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RangeSize) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *RangeSize) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *RangeSize) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // BodyDigest describes a SegmentBody as it is stored.
 type BodyDigest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +452,7 @@ type BodyDigest struct {
 
 func (x *BodyDigest) Reset() {
 	*x = BodyDigest{}
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +464,7 @@ func (x *BodyDigest) String() string {
 func (*BodyDigest) ProtoMessage() {}
 
 func (x *BodyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +477,7 @@ func (x *BodyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyDigest.ProtoReflect.Descriptor instead.
 func (*BodyDigest) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{3}
+	return file_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BodyDigest) GetSha256() []byte {
@@ -442,7 +512,7 @@ type SegmentBody struct {
 
 func (x *SegmentBody) Reset() {
 	*x = SegmentBody{}
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +524,7 @@ func (x *SegmentBody) String() string {
 func (*SegmentBody) ProtoMessage() {}
 
 func (x *SegmentBody) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +537,7 @@ func (x *SegmentBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentBody.ProtoReflect.Descriptor instead.
 func (*SegmentBody) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4}
+	return file_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentBody) GetCertificates() [][]byte {
@@ -502,7 +572,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +584,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +597,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{5}
+	return file_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArchiveState) GetRanges() []*ArchiveState_Range {
@@ -606,7 +676,7 @@ type ArchiveState_Range struct {
 
 func (x *ArchiveState_Range) Reset() {
 	*x = ArchiveState_Range{}
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +688,7 @@ func (x *ArchiveState_Range) String() string {
 func (*ArchiveState_Range) ProtoMessage() {}
 
 func (x *ArchiveState_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +701,7 @@ func (x *ArchiveState_Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState_Range.ProtoReflect.Descriptor instead.
 func (*ArchiveState_Range) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{5, 0}
+	return file_archive_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *ArchiveState_Range) GetPosition() *RecordsPosition {
@@ -680,7 +750,7 @@ type ArchiveState_Cut struct {
 
 func (x *ArchiveState_Cut) Reset() {
 	*x = ArchiveState_Cut{}
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +762,7 @@ func (x *ArchiveState_Cut) String() string {
 func (*ArchiveState_Cut) ProtoMessage() {}
 
 func (x *ArchiveState_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +775,7 @@ func (x *ArchiveState_Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState_Cut.ProtoReflect.Descriptor instead.
 func (*ArchiveState_Cut) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{5, 1}
+	return file_archive_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *ArchiveState_Cut) GetShard() uint32 {
@@ -741,7 +811,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\v2\x11.ledgerlock.ProofR\x05proof\"R\n" +
 	"\fSealedHeader\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12*\n" +
-	"\x04seal\x18\x02 \x01(\v2\x16.ledgerlock.SignedPageR\x04seal\"\x95\x05\n" +
+	"\x04seal\x18\x02 \x01(\v2\x16.ledgerlock.SignedPageR\x04seal\"\xc2\x05\n" +
 	"\rSegmentHeader\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1c\n" +
 	"\trehearsal\x18\x02 \x01(\tR\trehearsal\x12\x0e\n" +
@@ -764,12 +834,17 @@ const file_archive_proto_rawDesc = "" +
 	"\bstate_in\x18\x0f \x01(\x04R\astateIn\x12\x1d\n" +
 	"\n" +
 	"current_ms\x18\x10 \x01(\x03R\tcurrentMs\x12!\n" +
-	"\ffirst_bounds\x18\x13 \x03(\x06R\vfirstBounds\",\n" +
+	"\ffirst_bounds\x18\x13 \x03(\x06R\vfirstBounds\x12+\n" +
+	"\x05sizes\x18\x14 \x03(\v2\x15.ledgerlock.RangeSizeR\x05sizes\",\n" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLOSED\x10\x02\"P\n" +
+	"\x06CLOSED\x10\x02\"K\n" +
+	"\tRangeSize\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"P\n" +
 	"\n" +
 	"BodyDigest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
@@ -816,43 +891,45 @@ func file_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_archive_proto_goTypes = []any{
 	(SegmentHeader_Stage)(0),         // 0: ledgerlock.SegmentHeader.Stage
 	(*SignedPage)(nil),               // 1: ledgerlock.SignedPage
 	(*SealedHeader)(nil),             // 2: ledgerlock.SealedHeader
 	(*SegmentHeader)(nil),            // 3: ledgerlock.SegmentHeader
-	(*BodyDigest)(nil),               // 4: ledgerlock.BodyDigest
-	(*SegmentBody)(nil),              // 5: ledgerlock.SegmentBody
-	(*ArchiveState)(nil),             // 6: ledgerlock.ArchiveState
-	(*ArchiveState_Range)(nil),       // 7: ledgerlock.ArchiveState.Range
-	(*ArchiveState_Cut)(nil),         // 8: ledgerlock.ArchiveState.Cut
-	(*Proof)(nil),                    // 9: ledgerlock.Proof
-	(*AccessState)(nil),              // 10: ledgerlock.AccessState
-	(*ControlPage_Confirmation)(nil), // 11: ledgerlock.ControlPage.Confirmation
-	(*RecordsPosition)(nil),          // 12: ledgerlock.RecordsPosition
-	(*ValuesCursor)(nil),             // 13: ledgerlock.ValuesCursor
+	(*RangeSize)(nil),                // 4: ledgerlock.RangeSize
+	(*BodyDigest)(nil),               // 5: ledgerlock.BodyDigest
+	(*SegmentBody)(nil),              // 6: ledgerlock.SegmentBody
+	(*ArchiveState)(nil),             // 7: ledgerlock.ArchiveState
+	(*ArchiveState_Range)(nil),       // 8: ledgerlock.ArchiveState.Range
+	(*ArchiveState_Cut)(nil),         // 9: ledgerlock.ArchiveState.Cut
+	(*Proof)(nil),                    // 10: ledgerlock.Proof
+	(*AccessState)(nil),              // 11: ledgerlock.AccessState
+	(*ControlPage_Confirmation)(nil), // 12: ledgerlock.ControlPage.Confirmation
+	(*RecordsPosition)(nil),          // 13: ledgerlock.RecordsPosition
+	(*ValuesCursor)(nil),             // 14: ledgerlock.ValuesCursor
 }
 var file_archive_proto_depIdxs = []int32{
-	9,  // 0: ledgerlock.SignedPage.proof:type_name -> ledgerlock.Proof
+	10, // 0: ledgerlock.SignedPage.proof:type_name -> ledgerlock.Proof
 	1,  // 1: ledgerlock.SealedHeader.seal:type_name -> ledgerlock.SignedPage
-	4,  // 2: ledgerlock.SegmentHeader.body:type_name -> ledgerlock.BodyDigest
-	4,  // 3: ledgerlock.SegmentHeader.annexes:type_name -> ledgerlock.BodyDigest
+	5,  // 2: ledgerlock.SegmentHeader.body:type_name -> ledgerlock.BodyDigest
+	5,  // 3: ledgerlock.SegmentHeader.annexes:type_name -> ledgerlock.BodyDigest
 	0,  // 4: ledgerlock.SegmentHeader.stage:type_name -> ledgerlock.SegmentHeader.Stage
-	6,  // 5: ledgerlock.SegmentHeader.state:type_name -> ledgerlock.ArchiveState
-	1,  // 6: ledgerlock.SegmentBody.pages:type_name -> ledgerlock.SignedPage
-	7,  // 7: ledgerlock.ArchiveState.ranges:type_name -> ledgerlock.ArchiveState.Range
-	10, // 8: ledgerlock.ArchiveState.access:type_name -> ledgerlock.AccessState
-	11, // 9: ledgerlock.ArchiveState.first_confirmation:type_name -> ledgerlock.ControlPage.Confirmation
-	11, // 10: ledgerlock.ArchiveState.confirmation:type_name -> ledgerlock.ControlPage.Confirmation
-	12, // 11: ledgerlock.ArchiveState.Range.position:type_name -> ledgerlock.RecordsPosition
-	13, // 12: ledgerlock.ArchiveState.Range.values:type_name -> ledgerlock.ValuesCursor
-	8,  // 13: ledgerlock.ArchiveState.Range.cut:type_name -> ledgerlock.ArchiveState.Cut
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 5: ledgerlock.SegmentHeader.state:type_name -> ledgerlock.ArchiveState
+	4,  // 6: ledgerlock.SegmentHeader.sizes:type_name -> ledgerlock.RangeSize
+	1,  // 7: ledgerlock.SegmentBody.pages:type_name -> ledgerlock.SignedPage
+	8,  // 8: ledgerlock.ArchiveState.ranges:type_name -> ledgerlock.ArchiveState.Range
+	11, // 9: ledgerlock.ArchiveState.access:type_name -> ledgerlock.AccessState
+	12, // 10: ledgerlock.ArchiveState.first_confirmation:type_name -> ledgerlock.ControlPage.Confirmation
+	12, // 11: ledgerlock.ArchiveState.confirmation:type_name -> ledgerlock.ControlPage.Confirmation
+	13, // 12: ledgerlock.ArchiveState.Range.position:type_name -> ledgerlock.RecordsPosition
+	14, // 13: ledgerlock.ArchiveState.Range.values:type_name -> ledgerlock.ValuesCursor
+	9,  // 14: ledgerlock.ArchiveState.Range.cut:type_name -> ledgerlock.ArchiveState.Cut
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -864,14 +941,14 @@ func file_archive_proto_init() {
 	file_client_proto_init()
 	file_records_proto_init()
 	file_register_proto_init()
-	file_archive_proto_msgTypes[5].OneofWrappers = []any{}
+	file_archive_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,7 +82,9 @@ type FetchCall struct {
 	Order         *FetchOrder            `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`                          // in the first call of a connection
 	BucketCas     []byte                 `protobuf:"bytes,2,opt,name=bucket_cas,json=bucketCas,proto3" json:"bucket_cas,omitempty"` // in that too: the certificates to trust for links, in PEM, if not the system's
 	Answers       []*FetchAnswer         `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
-	Start         bool                   `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"` // FetchStart frames follow, up to one with a map
+	Start         bool                   `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`                                     // FetchStart frames follow, up to one with a map
+	Claim         *FetchClaim            `protobuf:"bytes,5,opt,name=claim,proto3" json:"claim,omitempty"`                                      // in the first call, unless that has start
+	OnlyIfLatest  bool                   `protobuf:"varint,6,opt,name=only_if_latest,json=onlyIfLatest,proto3" json:"only_if_latest,omitempty"` // the claim is refused if another run has made the node's last one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,19 +147,87 @@ func (x *FetchCall) GetStart() bool {
 	return false
 }
 
+func (x *FetchCall) GetClaim() *FetchClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *FetchCall) GetOnlyIfLatest() bool {
+	if x != nil {
+		return x.OnlyIfLatest
+	}
+	return false
+}
+
+// FetchClaim says which run of the command a node works for. It is also the file in which the node keeps that.
+type FetchClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`      // random
+	Final         bool                   `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"` // that run has made its map, and the node serves no other from now on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchClaim) Reset() {
+	*x = FetchClaim{}
+	mi := &file_fetch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchClaim) ProtoMessage() {}
+
+func (x *FetchClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_fetch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
+func (*FetchClaim) Descriptor() ([]byte, []int) {
+	return file_fetch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FetchClaim) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *FetchClaim) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
 // FetchStart is what is final only once the old cluster has ended.
 type FetchStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AccessLog     [][]byte               `protobuf:"bytes,1,rep,name=access_log,json=accessLog,proto3" json:"access_log,omitempty"`
 	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	Orders        map[string]*FetchOrder `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by node. Only the command's own file has these.
+	UnboundRun    string                 `protobuf:"bytes,4,opt,name=unbound_run,json=unboundRun,proto3" json:"unbound_run,omitempty"`                                                 // likewise: the run that has made the map, until every node has its final claim
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchStart) Reset() {
 	*x = FetchStart{}
-	mi := &file_fetch_proto_msgTypes[2]
+	mi := &file_fetch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +239,7 @@ func (x *FetchStart) String() string {
 func (*FetchStart) ProtoMessage() {}
 
 func (x *FetchStart) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[2]
+	mi := &file_fetch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +252,7 @@ func (x *FetchStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStart.ProtoReflect.Descriptor instead.
 func (*FetchStart) Descriptor() ([]byte, []int) {
-	return file_fetch_proto_rawDescGZIP(), []int{2}
+	return file_fetch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FetchStart) GetAccessLog() [][]byte {
@@ -206,6 +276,13 @@ func (x *FetchStart) GetOrders() map[string]*FetchOrder {
 	return nil
 }
 
+func (x *FetchStart) GetUnboundRun() string {
+	if x != nil {
+		return x.UnboundRun
+	}
+	return ""
+}
+
 // FetchQuestion asks for a link to an object, or for the next objects with a prefix.
 type FetchQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +296,7 @@ type FetchQuestion struct {
 
 func (x *FetchQuestion) Reset() {
 	*x = FetchQuestion{}
-	mi := &file_fetch_proto_msgTypes[3]
+	mi := &file_fetch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +308,7 @@ func (x *FetchQuestion) String() string {
 func (*FetchQuestion) ProtoMessage() {}
 
 func (x *FetchQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[3]
+	mi := &file_fetch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +321,7 @@ func (x *FetchQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchQuestion.ProtoReflect.Descriptor instead.
 func (*FetchQuestion) Descriptor() ([]byte, []int) {
-	return file_fetch_proto_rawDescGZIP(), []int{3}
+	return file_fetch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FetchQuestion) GetId() uint64 {
@@ -286,7 +363,7 @@ type FetchAnswer struct {
 
 func (x *FetchAnswer) Reset() {
 	*x = FetchAnswer{}
-	mi := &file_fetch_proto_msgTypes[4]
+	mi := &file_fetch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +375,7 @@ func (x *FetchAnswer) String() string {
 func (*FetchAnswer) ProtoMessage() {}
 
 func (x *FetchAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[4]
+	mi := &file_fetch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +388,7 @@ func (x *FetchAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchAnswer.ProtoReflect.Descriptor instead.
 func (*FetchAnswer) Descriptor() ([]byte, []int) {
-	return file_fetch_proto_rawDescGZIP(), []int{4}
+	return file_fetch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchAnswer) GetId() uint64 {
@@ -336,23 +413,24 @@ func (x *FetchAnswer) GetObjects() []*FetchAnswer_Object {
 }
 
 type FetchReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Questions     []*FetchQuestion       `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"` // all that are open
-	DoneBytes     int64                  `protobuf:"varint,2,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`
-	TotalBytes    int64                  `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	ElapsedMs     int64                  `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	Result        *FetchResult           `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"` // set once every store is verified and durable
-	Failure       string                 `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
-	LastSound     string                 `protobuf:"bytes,7,opt,name=last_sound,json=lastSound,proto3" json:"last_sound,omitempty"` // with a failure: an earlier segment to restore up to
-	RootKeys      []string               `protobuf:"bytes,8,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"`    // the IDs of those in the node's folder
-	Started       bool                   `protobuf:"varint,9,opt,name=started,proto3" json:"started,omitempty"`                     // the node has saved its map
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Questions      []*FetchQuestion       `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"` // all that are open
+	DoneBytes      int64                  `protobuf:"varint,2,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`
+	TotalBytes     int64                  `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	ElapsedMs      int64                  `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	Result         *FetchResult           `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"` // set once every store is verified and durable
+	Failure        string                 `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	RootKeys       []string               `protobuf:"bytes,8,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"`                    // the IDs of those in the node's folder
+	Started        bool                   `protobuf:"varint,9,opt,name=started,proto3" json:"started,omitempty"`                                     // the node has saved its map
+	DamagedSegment string                 `protobuf:"bytes,10,opt,name=damaged_segment,json=damagedSegment,proto3" json:"damaged_segment,omitempty"` // with a failure: one that is missing or altered, as this node sees the archive
+	Taken          bool                   `protobuf:"varint,11,opt,name=taken,proto3" json:"taken,omitempty"`                                        // the claim is refused, since the node works for another run
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchReport) Reset() {
 	*x = FetchReport{}
-	mi := &file_fetch_proto_msgTypes[5]
+	mi := &file_fetch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +442,7 @@ func (x *FetchReport) String() string {
 func (*FetchReport) ProtoMessage() {}
 
 func (x *FetchReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[5]
+	mi := &file_fetch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +455,7 @@ func (x *FetchReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReport.ProtoReflect.Descriptor instead.
 func (*FetchReport) Descriptor() ([]byte, []int) {
-	return file_fetch_proto_rawDescGZIP(), []int{5}
+	return file_fetch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchReport) GetQuestions() []*FetchQuestion {
@@ -422,13 +500,6 @@ func (x *FetchReport) GetFailure() string {
 	return ""
 }
 
-func (x *FetchReport) GetLastSound() string {
-	if x != nil {
-		return x.LastSound
-	}
-	return ""
-}
-
 func (x *FetchReport) GetRootKeys() []string {
 	if x != nil {
 		return x.RootKeys
@@ -439,6 +510,20 @@ func (x *FetchReport) GetRootKeys() []string {
 func (x *FetchReport) GetStarted() bool {
 	if x != nil {
 		return x.Started
+	}
+	return false
+}
+
+func (x *FetchReport) GetDamagedSegment() string {
+	if x != nil {
+		return x.DamagedSegment
+	}
+	return ""
+}
+
+func (x *FetchReport) GetTaken() bool {
+	if x != nil {
+		return x.Taken
 	}
 	return false
 }
@@ -454,7 +539,7 @@ type FetchResult struct {
 
 func (x *FetchResult) Reset() {
 	*x = FetchResult{}
-	mi := &file_fetch_proto_msgTypes[6]
+	mi := &file_fetch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +551,7 @@ func (x *FetchResult) String() string {
 func (*FetchResult) ProtoMessage() {}
 
 func (x *FetchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[6]
+	mi := &file_fetch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +564,7 @@ func (x *FetchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResult.ProtoReflect.Descriptor instead.
 func (*FetchResult) Descriptor() ([]byte, []int) {
-	return file_fetch_proto_rawDescGZIP(), []int{6}
+	return file_fetch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FetchResult) GetOrder() []byte {
@@ -509,7 +594,7 @@ type FetchOrder_Archive struct {
 
 func (x *FetchOrder_Archive) Reset() {
 	*x = FetchOrder_Archive{}
-	mi := &file_fetch_proto_msgTypes[7]
+	mi := &file_fetch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +606,7 @@ func (x *FetchOrder_Archive) String() string {
 func (*FetchOrder_Archive) ProtoMessage() {}
 
 func (x *FetchOrder_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[7]
+	mi := &file_fetch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +668,7 @@ type FetchOrder_Shard struct {
 
 func (x *FetchOrder_Shard) Reset() {
 	*x = FetchOrder_Shard{}
-	mi := &file_fetch_proto_msgTypes[8]
+	mi := &file_fetch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +680,7 @@ func (x *FetchOrder_Shard) String() string {
 func (*FetchOrder_Shard) ProtoMessage() {}
 
 func (x *FetchOrder_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[8]
+	mi := &file_fetch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +727,7 @@ type FetchAnswer_Object struct {
 
 func (x *FetchAnswer_Object) Reset() {
 	*x = FetchAnswer_Object{}
-	mi := &file_fetch_proto_msgTypes[10]
+	mi := &file_fetch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +739,7 @@ func (x *FetchAnswer_Object) String() string {
 func (*FetchAnswer_Object) ProtoMessage() {}
 
 func (x *FetchAnswer_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[10]
+	mi := &file_fetch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +752,7 @@ func (x *FetchAnswer_Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchAnswer_Object.ProtoReflect.Descriptor instead.
 func (*FetchAnswer_Object) Descriptor() ([]byte, []int) {
-	return file_fetch_proto_rawDescGZIP(), []int{4, 0}
+	return file_fetch_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *FetchAnswer_Object) GetName() string {
@@ -698,7 +783,7 @@ type FetchResult_Shard struct {
 
 func (x *FetchResult_Shard) Reset() {
 	*x = FetchResult_Shard{}
-	mi := &file_fetch_proto_msgTypes[11]
+	mi := &file_fetch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +795,7 @@ func (x *FetchResult_Shard) String() string {
 func (*FetchResult_Shard) ProtoMessage() {}
 
 func (x *FetchResult_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_fetch_proto_msgTypes[11]
+	mi := &file_fetch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +808,7 @@ func (x *FetchResult_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResult_Shard.ProtoReflect.Descriptor instead.
 func (*FetchResult_Shard) Descriptor() ([]byte, []int) {
-	return file_fetch_proto_rawDescGZIP(), []int{6, 0}
+	return file_fetch_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *FetchResult_Shard) GetDigest() []byte {
@@ -787,19 +872,27 @@ const file_fetch_proto_rawDesc = "" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.ledgerlock.PartR\x04part\x12\x14\n" +
-	"\x05swept\x18\x03 \x01(\x04R\x05swept\"\xa1\x01\n" +
+	"\x05swept\x18\x03 \x01(\x04R\x05swept\"\xf5\x01\n" +
 	"\tFetchCall\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.ledgerlock.FetchOrderR\x05order\x12\x1d\n" +
 	"\n" +
 	"bucket_cas\x18\x02 \x01(\fR\tbucketCas\x121\n" +
 	"\aanswers\x18\x03 \x03(\v2\x17.ledgerlock.FetchAnswerR\aanswers\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\bR\x05start\"\xe4\x01\n" +
+	"\x05start\x18\x04 \x01(\bR\x05start\x12,\n" +
+	"\x05claim\x18\x05 \x01(\v2\x16.ledgerlock.FetchClaimR\x05claim\x12$\n" +
+	"\x0eonly_if_latest\x18\x06 \x01(\bR\fonlyIfLatest\"4\n" +
+	"\n" +
+	"FetchClaim\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\"\x85\x02\n" +
 	"\n" +
 	"FetchStart\x12\x1d\n" +
 	"\n" +
 	"access_log\x18\x01 \x03(\fR\taccessLog\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12:\n" +
-	"\x06orders\x18\x03 \x03(\v2\".ledgerlock.FetchStart.OrdersEntryR\x06orders\x1aQ\n" +
+	"\x06orders\x18\x03 \x03(\v2\".ledgerlock.FetchStart.OrdersEntryR\x06orders\x12\x1f\n" +
+	"\vunbound_run\x18\x04 \x01(\tR\n" +
+	"unboundRun\x1aQ\n" +
 	"\vOrdersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.ledgerlock.FetchOrderR\x05value:\x028\x01\"]\n" +
@@ -814,7 +907,7 @@ const file_fetch_proto_rawDesc = "" +
 	"\aobjects\x18\x03 \x03(\v2\x1e.ledgerlock.FetchAnswer.ObjectR\aobjects\x1a0\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\xc6\x02\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\xec\x02\n" +
 	"\vFetchReport\x127\n" +
 	"\tquestions\x18\x01 \x03(\v2\x19.ledgerlock.FetchQuestionR\tquestions\x12\x1d\n" +
 	"\n" +
@@ -824,11 +917,12 @@ const file_fetch_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12/\n" +
 	"\x06result\x18\x05 \x01(\v2\x17.ledgerlock.FetchResultR\x06result\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1d\n" +
-	"\n" +
-	"last_sound\x18\a \x01(\tR\tlastSound\x12\x1b\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1b\n" +
 	"\troot_keys\x18\b \x03(\tR\brootKeys\x12\x18\n" +
-	"\astarted\x18\t \x01(\bR\astarted\"\x9e\x02\n" +
+	"\astarted\x18\t \x01(\bR\astarted\x12'\n" +
+	"\x0fdamaged_segment\x18\n" +
+	" \x01(\tR\x0edamagedSegment\x12\x14\n" +
+	"\x05taken\x18\v \x01(\bR\x05takenJ\x04\b\a\x10\b\"\x9e\x02\n" +
 	"\vFetchResult\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\fR\x05order\x125\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1d.ledgerlock.FetchResult.ShardR\x06shards\x1a\xc1\x01\n" +
@@ -852,41 +946,43 @@ func file_fetch_proto_rawDescGZIP() []byte {
 	return file_fetch_proto_rawDescData
 }
 
-var file_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fetch_proto_goTypes = []any{
 	(*FetchOrder)(nil),         // 0: ledgerlock.FetchOrder
 	(*FetchCall)(nil),          // 1: ledgerlock.FetchCall
-	(*FetchStart)(nil),         // 2: ledgerlock.FetchStart
-	(*FetchQuestion)(nil),      // 3: ledgerlock.FetchQuestion
-	(*FetchAnswer)(nil),        // 4: ledgerlock.FetchAnswer
-	(*FetchReport)(nil),        // 5: ledgerlock.FetchReport
-	(*FetchResult)(nil),        // 6: ledgerlock.FetchResult
-	(*FetchOrder_Archive)(nil), // 7: ledgerlock.FetchOrder.Archive
-	(*FetchOrder_Shard)(nil),   // 8: ledgerlock.FetchOrder.Shard
-	nil,                        // 9: ledgerlock.FetchStart.OrdersEntry
-	(*FetchAnswer_Object)(nil), // 10: ledgerlock.FetchAnswer.Object
-	(*FetchResult_Shard)(nil),  // 11: ledgerlock.FetchResult.Shard
-	(*ClusterMap)(nil),         // 12: ledgerlock.ClusterMap
-	(*Part)(nil),               // 13: ledgerlock.Part
+	(*FetchClaim)(nil),         // 2: ledgerlock.FetchClaim
+	(*FetchStart)(nil),         // 3: ledgerlock.FetchStart
+	(*FetchQuestion)(nil),      // 4: ledgerlock.FetchQuestion
+	(*FetchAnswer)(nil),        // 5: ledgerlock.FetchAnswer
+	(*FetchReport)(nil),        // 6: ledgerlock.FetchReport
+	(*FetchResult)(nil),        // 7: ledgerlock.FetchResult
+	(*FetchOrder_Archive)(nil), // 8: ledgerlock.FetchOrder.Archive
+	(*FetchOrder_Shard)(nil),   // 9: ledgerlock.FetchOrder.Shard
+	nil,                        // 10: ledgerlock.FetchStart.OrdersEntry
+	(*FetchAnswer_Object)(nil), // 11: ledgerlock.FetchAnswer.Object
+	(*FetchResult_Shard)(nil),  // 12: ledgerlock.FetchResult.Shard
+	(*ClusterMap)(nil),         // 13: ledgerlock.ClusterMap
+	(*Part)(nil),               // 14: ledgerlock.Part
 }
 var file_fetch_proto_depIdxs = []int32{
-	7,  // 0: ledgerlock.FetchOrder.archive:type_name -> ledgerlock.FetchOrder.Archive
-	8,  // 1: ledgerlock.FetchOrder.shards:type_name -> ledgerlock.FetchOrder.Shard
+	8,  // 0: ledgerlock.FetchOrder.archive:type_name -> ledgerlock.FetchOrder.Archive
+	9,  // 1: ledgerlock.FetchOrder.shards:type_name -> ledgerlock.FetchOrder.Shard
 	0,  // 2: ledgerlock.FetchCall.order:type_name -> ledgerlock.FetchOrder
-	4,  // 3: ledgerlock.FetchCall.answers:type_name -> ledgerlock.FetchAnswer
-	12, // 4: ledgerlock.FetchStart.map:type_name -> ledgerlock.ClusterMap
-	9,  // 5: ledgerlock.FetchStart.orders:type_name -> ledgerlock.FetchStart.OrdersEntry
-	10, // 6: ledgerlock.FetchAnswer.objects:type_name -> ledgerlock.FetchAnswer.Object
-	3,  // 7: ledgerlock.FetchReport.questions:type_name -> ledgerlock.FetchQuestion
-	6,  // 8: ledgerlock.FetchReport.result:type_name -> ledgerlock.FetchResult
-	11, // 9: ledgerlock.FetchResult.shards:type_name -> ledgerlock.FetchResult.Shard
-	13, // 10: ledgerlock.FetchOrder.Shard.part:type_name -> ledgerlock.Part
-	0,  // 11: ledgerlock.FetchStart.OrdersEntry.value:type_name -> ledgerlock.FetchOrder
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 3: ledgerlock.FetchCall.answers:type_name -> ledgerlock.FetchAnswer
+	2,  // 4: ledgerlock.FetchCall.claim:type_name -> ledgerlock.FetchClaim
+	13, // 5: ledgerlock.FetchStart.map:type_name -> ledgerlock.ClusterMap
+	10, // 6: ledgerlock.FetchStart.orders:type_name -> ledgerlock.FetchStart.OrdersEntry
+	11, // 7: ledgerlock.FetchAnswer.objects:type_name -> ledgerlock.FetchAnswer.Object
+	4,  // 8: ledgerlock.FetchReport.questions:type_name -> ledgerlock.FetchQuestion
+	7,  // 9: ledgerlock.FetchReport.result:type_name -> ledgerlock.FetchResult
+	12, // 10: ledgerlock.FetchResult.shards:type_name -> ledgerlock.FetchResult.Shard
+	14, // 11: ledgerlock.FetchOrder.Shard.part:type_name -> ledgerlock.Part
+	0,  // 12: ledgerlock.FetchStart.OrdersEntry.value:type_name -> ledgerlock.FetchOrder
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fetch_proto_init() }
@@ -902,7 +998,7 @@ func file_fetch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fetch_proto_rawDesc), len(file_fetch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,10 +1,13 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -39,18 +42,22 @@ type fetchers struct {
 	// saved has the map in each node's folder, and reads counts how often each has opened each object.
 	saved map[*server]*pb.ClusterMap
 	reads map[*server]map[string]int
+	// mirrors has what a node gets in place of some objects. It finds none where that is nil.
+	mirrors map[*server]map[string][]byte
 }
 
 // fetchPlan is what a command has made of the source.
 type fetchPlan struct {
 	*pb.FetchStart
 	fetched *fetch.Fetched
+	// run is that of the command which has fetched.
+	run string
 }
 
 func (c *chronicle) newFetchers(v *vault, count int) *fetchers {
 	f := &fetchers{
 		chronicle: c, vault: v, desk: c.newDesk(), machines: &pb.ClusterMap{Settings: c.layout.Settings.CloneVT()},
-		saved: map[*server]*pb.ClusterMap{}, reads: map[*server]map[string]int{},
+		saved: map[*server]*pb.ClusterMap{}, reads: map[*server]map[string]int{}, mirrors: map[*server]map[string][]byte{},
 	}
 	f.machines.Settings.Replicas = 3
 	anchors := []string{"anchor-1-tag", "anchor-2-tag", "anchor-3-tag"}
@@ -60,7 +67,7 @@ func (c *chronicle) newFetchers(v *vault, count int) *fetchers {
 	for i := range count {
 		info := &pb.NodeInfo{Name: fmt.Sprint("node-", i, "-tag"), Address: string(rune('a' + i)), Anchors: anchors}
 		s := c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, f.serve)
-		s.Name, f.reads[s] = info.Address, map[string]int{}
+		s.Name, f.reads[s], f.mirrors[s] = info.Address, map[string]int{}, map[string][]byte{}
 		must.Do(s.store.MkdirAll("store", 0o700))
 		f.machines.Nodes, f.servers = append(f.machines.Nodes, info), append(f.servers, s)
 	}
@@ -79,7 +86,7 @@ func (f *fetchers) serve(s *server, p *machine.Process) error {
 			Runtime: p, Listener: p.Listen(s.Name), Logger: quiet, Commander: commanderID.Name, LogDir: p.Dir(s.disk),
 			Stores: store.Config{FS: s.store, Dir: "store", Tune: s.tuneStore},
 			Links: func([]byte) (fetch.LinkReader, error) {
-				return linksTo{objects.Unreliable(p, f.vault.store, &objects.Conditions{Delay: 20 * time.Millisecond}), f.reads[s]}, nil
+				return linksTo{objects.Unreliable(p, f.vault.store, &objects.Conditions{Delay: 20 * time.Millisecond}), f.reads[s], f.mirrors[s]}, nil
 			},
 			RootKeys: func() []string { return nil },
 			SaveMap:  func(m *pb.ClusterMap) error { f.saved[s] = m; return nil },
@@ -93,8 +100,9 @@ func (f *fetchers) serve(s *server, p *machine.Process) error {
 
 // linksTo takes an object's name for its link.
 type linksTo struct {
-	store backup.Store
-	reads map[string]int
+	store  backup.Store
+	reads  map[string]int
+	mirror map[string][]byte
 }
 
 func (l linksTo) Open(ctx context.Context, link func() (string, error)) (io.ReadCloser, error) {
@@ -103,12 +111,17 @@ func (l linksTo) Open(ctx context.Context, link func() (string, error)) (io.Read
 		return nil, err
 	}
 	l.reads[name]++
+	if data, differs := l.mirror[name]; data != nil {
+		return io.NopCloser(bytes.NewReader(data)), nil
+	} else if differs {
+		return nil, fs.ErrNotExist
+	}
 	return l.store.Open(ctx, name)
 }
 
 func (f *fetchers) command(p *machine.Process) fetch.Command {
 	return fetch.Command{
-		Runtime: p, Network: p, Progress: func(string) {}, Source: f.vault.store,
+		Runtime: p, Network: p, Progress: func(string) {}, Source: f.vault.store, Run: fmt.Sprint(f.Rand.Uint64()),
 		Link: func(_ context.Context, name string) (string, error) { return name, nil },
 	}
 }
@@ -161,7 +174,9 @@ func (f *fetchers) despite(faults, steps int, command func(*machine.Process) err
 
 func (f *fetchers) fetch(plan *fetchPlan, faults int) error {
 	return f.despite(faults, 600, func(p *machine.Process) (err error) {
-		plan.fetched, err = f.command(p).Fetch(p.Context(), plan.Map, plan.Orders)
+		command := f.command(p)
+		plan.run = command.Run
+		plan.fetched, err = command.Fetch(p.Context(), plan.Map, plan.Orders)
 		return err
 	})
 }
@@ -249,8 +264,8 @@ func TestNodesFetchTheirShardsThroughKillsAndNameWhatIsAltered(t *testing.T) {
 			for _, name := range names[:min(len(names), 12)] {
 				sound := v.object(name)
 				v.replace(name, damaged(c, sound))
-				failure, reported := errors.AsType[*fetch.NodeError](f.fetch(plan, 3))
-				if !reported || !strings.Contains(failure.Failure, name) {
+				failure := f.fetch(plan, 3)
+				if failure == nil || !strings.Contains(failure.Error(), name) || errors.As(failure, new(*archive.DamagedError)) != (upTo != "") {
 					t.Fatalf("%s is damaged, and the command got: %v", name, failure)
 				}
 				v.replace(name, sound)
@@ -263,6 +278,143 @@ func TestNodesFetchTheirShardsThroughKillsAndNameWhatIsAltered(t *testing.T) {
 			c.put(c.Rand.Perm(len(c.verdicts))...)
 		})
 	}
+}
+
+// One node in turn lacks each object, or sees it cut short or altered. The archive is sound, so nothing may call it damaged.
+func TestOneNodesViewOfAnArchiveIsNeverTakenForItsDamage(t *testing.T) {
+	c, v := busyChronicle(t)
+	f := c.newFetchers(v, 3)
+	plan := f.plan(v.read().Name, 0)
+	for i, name := range v.names() {
+		s := f.servers[i%len(f.servers)]
+		f.mirrors[s][name] = damaged(c, v.object(name))
+		err := f.fetch(plan, 0)
+		failure, reported := errors.AsType[*fetch.NodeError](err)
+		if !reported || failure.Node != s.identity.Name || errors.As(err, new(*archive.DamagedError)) {
+			t.Fatalf("only %s can't read %s, and the command got: %v", s.Name, name, err)
+		}
+		must.Fail(t, err, "is sound when this command reads it")
+		clear(f.mirrors[s])
+		each(f.servers, func(s *server) { s.restore(c.empty()) })
+	}
+	must.Do(f.fetch(plan, 0))
+	f.begin(plan, 0)
+	c.lacksExactly(nil)
+}
+
+// Two commands have copies of one directory, and different sources. They take their four steps in every order, while nodes lose power.
+// One must give every node its map and its stores. It must be the last to renew its claim, since the admins' record goes by the last run.
+func TestOfTwoCommandsInAnyOrderOneStartsEveryNode(t *testing.T) {
+	c := newChronicle(t)
+	v := c.newVault()
+	v.follow(smallPages)
+	early := v.read().Name
+	c.put(c.Rand.Perm(len(c.verdicts))...)
+	c.RunFor(patience)
+	f := c.newFetchers(v, 3)
+	sources := []string{early, v.read().Name}
+	for order := range uint(1 << 8) {
+		if bits.OnesCount(order) != 4 || order&1 != 0 { // The others only swap the commands.
+			continue
+		}
+		clear(f.saved)
+		each(f.servers, func(s *server) { s.restore(c.empty()) })
+		plans := []*fetchPlan{f.plan(sources[0], 0), f.plan(sources[1], 0)}
+		var steps [2]int
+		var failures [2]error
+		var renewed *fetchPlan
+		for turn := range 8 {
+			who := order >> turn & 1
+			if failures[who] == nil {
+				failures[who] = f.takeStep(plans[who], steps[who])
+			}
+			if steps[who] == 1 && failures[who] == nil {
+				renewed = plans[who]
+			}
+			steps[who]++
+			if c.Rand.IntN(2) == 0 && len(f.saved) == 0 {
+				f.servers[c.Rand.IntN(len(f.servers))].losePower()
+			}
+		}
+		winner := slices.Index(failures[:], nil)
+		if winner < 0 || !errors.Is(failures[1-winner], fetch.ErrTaken) || renewed != plans[winner] {
+			t.Fatalf("in the order %08b, the commands got %q", order, failures)
+		}
+		c.RunFor(time.Second)
+		for _, s := range f.servers {
+			must.Equal(t, f.saved[s].EqualVT(plans[winner].Map), true)
+		}
+		f.takenEverywhere(plans[winner])
+	}
+}
+
+// takeStep takes one of a command's steps with the nodes.
+func (f *fetchers) takeStep(plan *fetchPlan, step int) error {
+	if step == 0 {
+		return f.fetch(plan, 0)
+	}
+	for i, shard := range plan.fetched.Shards {
+		plan.Map.Shards[i+1].Loss.Seed = shard.Seed
+	}
+	return f.despite(0, 0, func(p *machine.Process) error {
+		command := f.command(p)
+		command.Run, plan.UnboundRun = plan.run, plan.run
+		switch step {
+		case 1:
+			return command.Renew(p.Context(), plan.Map, plan.Orders)
+		case 2:
+			return command.Bind(p.Context(), plan.FetchStart)
+		}
+		return command.Start(p.Context(), plan.FetchStart)
+	})
+}
+
+// Each would otherwise make the nodes begin again, for ever.
+func TestOfTwoCommandsThatFetchAtOnceTheEarlierStops(t *testing.T) {
+	c, v := busyChronicle(t)
+	f := c.newFetchers(v, 3)
+	var ends []error
+	for _, plan := range []*fetchPlan{f.plan(v.read().Name, 0), f.plan(v.read().Name, time.Hour)} {
+		c.newDesk().Start(commanderID, func(p *machine.Process) {
+			_, err := f.command(p).Fetch(p.Context(), plan.Map, plan.Orders)
+			ends = append(ends, err)
+		})
+		c.RunFor(50 * time.Millisecond)
+	}
+	must.Equal(t, c.RunUntil(time.Minute, func() bool { return len(ends) == 2 }), true)
+	must.Equal(t, errors.Is(ends[0], fetch.ErrTaken), true)
+	must.Do(ends[1])
+}
+
+// One object has nearly all the bytes. The follower is replaced on the way, and the shard splits.
+func TestAnArchiveKnowsTheSizeOfEachPartWithoutReadingIt(t *testing.T) {
+	c := newChronicle(t, withShards(4))
+	v := c.newVault()
+	for round := range 3 {
+		follower := v.follow(smallPages)
+		for range 40 {
+			c.put(0)
+		}
+		if round == 1 {
+			for shard := range uint32(4) {
+				c.change(&pb.MapChange{Split: 1 + shard})
+			}
+		}
+		c.RunFor(patience)
+		follower.Kill()
+	}
+	must.Equal(t, true, c.newDesk().Do(adminID, patience, func(p *machine.Process) {
+		a := &rescue.Archive{Base: must.Get(archive.Open(p.Context(), p, v.store, c.issuer.CA))}
+		var planned, read []int64
+		must.Get(a.Verify(p.Context(), rescue.Pass{Runtime: p, Parts: a.Backup.Parts}))
+		for i, part := range a.Backup.Parts {
+			planned, read = append(planned, a.BytesOf([]int{i})), append(read, part.Bytes)
+		}
+		hot := slices.Index(read, slices.Max(read))
+		if planned[hot] < read[hot]*3/4 || planned[hot] > 2*read[hot] || slices.Min(planned) > planned[hot]/3 {
+			t.Errorf("the parts were to have %d bytes, and have %d", planned, read)
+		}
+	}))
 }
 
 // damaged returns an object with one bit changed, or cut short, or nil.
