@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A node only names the segment that it could not read. The command reads that segment and its annexes itself, and checks them against the segment before. It advises `--up-to` only for damage that it finds, and otherwise names the node. Only `NoSuchKey` means a missing object, and any other 404 is repeated.
 
-**Test.** `scenario.TestOneNodesViewOfAnArchiveIsNeverTakenForItsDamage`, and `place.TestOnlyNoSuchKeySaysThatALinksObjectIsMissing`.
+**Test.** `scenario.TestOneNodesViewOfAnArchiveIsNeverTakenForItsDamage`, and `place.TestALinkReaderOutlastsAnOutageOnceItHasReachedTheBucket`.
 
 **Cost.** After such a failure the command reads one segment with its annexes, which is about 512 MiB at most.

@@ -77,6 +77,9 @@ type NodeRoom struct {
 // A node that fetches has no such seeds.
 const diskPerData, diskPerFetched = 3, 2
 
+// diskPerStore allows for the files that even an empty store has.
+const diskPerStore = 1 << 20
+
 // sizeOf is that of some parts' data, by their places.
 func (r *Restore) sizeOf(parts []int) (bytes int64) {
 	if a, ok := r.source.(*rescue.Archive); ok && r.options.Fetch != nil { // It has not been read.
@@ -110,7 +113,7 @@ func (r *Restore) Room() (room Room) {
 			}
 		}
 		data := r.sizeOf(own)
-		room.Nodes = append(room.Nodes, NodeRoom{node.Name, data, factor * data})
+		room.Nodes = append(room.Nodes, NodeRoom{node.Name, data, factor*data + int64(len(own))*diskPerStore})
 	}
 	return room
 }

@@ -36,6 +36,13 @@ func TestALinkReaderOutlastsAnOutageOnceItHasReachedTheBucket(t *testing.T) {
 		must.Equal(t, opensDespite(10*time.Second), true)
 		must.Equal(t, opensDespite(9*time.Minute), true)
 		must.Equal(t, opensDespite(11*time.Minute), false)
+
+		// Only one code of a 404 says that the object is missing. The runtime pools its timers, so this can't have a bubble of its own.
+		for code, want := range map[string]error{"NoSuchKey": fs.ErrNotExist, "NoSuchBucket": nil} {
+			r := &LinkReader{transport: &bucketLacking{code: code}}
+			_, err := r.Open(t.Context(), func() (string, error) { return "https://bucket.example/part", nil })
+			must.Equal(t, err, want)
+		}
 	})
 }
 
@@ -52,14 +59,4 @@ func (b *bucketLacking) RoundTrip(r *http.Request) (*http.Response, error) {
 	body := "<Error><Code>" + b.code + "</Code></Error>"
 	b.code = ""
 	return &http.Response{StatusCode: http.StatusNotFound, Body: io.NopCloser(strings.NewReader(body))}, nil
-}
-
-func TestOnlyNoSuchKeySaysThatALinksObjectIsMissing(t *testing.T) {
-	for code, want := range map[string]error{"NoSuchKey": fs.ErrNotExist, "NoSuchBucket": nil} {
-		synctest.Test(t, func(t *testing.T) {
-			r := &LinkReader{transport: &bucketLacking{code: code}}
-			_, err := r.Open(t.Context(), func() (string, error) { return "https://bucket.example/part", nil })
-			must.Equal(t, err, want)
-		})
-	}
 }
