@@ -46,6 +46,9 @@ Only the last was built. The others were judged from Pebble's code.
 
 So merging writes a light load's rows about twice more, and adds 17% with checkpoints of 5,000 commits. Contents that stay in the log are never rewritten. A store of 0.6 is rewritten about once.
 
+A real node of 0.6 with 24 shards and 6,162 tables was restarted with this release, under 300 commits a second. It had 501 tables after 7 s, and an audit opened all 480,972 versions.
+Its p99 was 36 ms and 29 ms in the first two runs of 3 s, which include its start, and then 15 to 22 ms. Under 0.6 it had been 9 to 20 ms. That was one run on an overloaded machine, so it shows no more than that p99 stayed under 50 ms.
+
 ## A store's size
 
 Each heartbeat listed all tables to size a store. Pebble's metrics have the sum, but they wait for any write of the manifest, so a full disk would have stopped the node's heartbeats. The store adds up Pebble's events instead, and each list puts the sum right.

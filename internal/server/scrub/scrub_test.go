@@ -23,3 +23,12 @@ func TestDamageThatIsNotCountedYetKeepsAnOldStore(t *testing.T) {
 	sc.TakesOn(new(store.ContentsError))
 	must.Equal(t, len(replica.Witnesses(m, 1, false, statusOf)), 0)
 }
+
+// The versions are not counted yet, so nothing else would fail a strict status.
+func TestAReplicaSeeksDamagedContentsBeforeItHasAskedAnyNode(t *testing.T) {
+	sc, status := new(scrub.Scrubber), new(pb.StoreStatus)
+	sc.TakesOn(new(store.ContentsError))
+	sc.DescribeStore(status)
+	must.Equal(t, status.Unmended, 0)
+	must.Equal(t, status.Seeking, true)
+}
