@@ -17,7 +17,8 @@ import (
 // It waits only while the pipeline is full. If it returns an error, as for a bad name or a ctx that ended during that wait,
 // nothing was sent and done is not called. Otherwise done is called exactly once, with what the blocking call would
 // have returned: an error if nothing was sent, or else a verdict, which is Unknown if ctx ended first.
-// The contents must not change until then. A read follows the same rules, and counts as a write without contents.
+// The contents must not change until then. A read follows the same rules, and counts as a write. Its contents count once they
+// arrive. If there is no room for them then, it waits for room, and reads again.
 //
 // The pipeline's own goroutine calls done, for one write at a time, and all other verdicts wait meanwhile.
 // So done should be quick, and must not call the pipeline's methods, which may be waiting for it.
@@ -87,7 +88,9 @@ func (p *Pipeline) Head(ctx context.Context, object string, done func(Head, erro
 func (p *Pipeline) Get(ctx context.Context, object string, done func(Value, error)) error {
 	w := p.client.newGet(ctx, object, 0)
 	w.reading.onValue = done
-	return p.loop.start(ctx, &entry{write: w})
+	e := &entry{write: w}
+	w.reading.room = e
+	return p.loop.start(ctx, e)
 }
 
 // Wait returns once no write is under way, and every done has returned. To hurry that, end the writes' contexts.
@@ -118,6 +121,7 @@ type loop struct {
 	running       bool
 	writes, bytes int           // These count the writes that have room, until their done has returned.
 	queue         []*roomWaiter // These wait for room, oldest first.
+	rereads       []*roomWaiter // These reads have started, and wait for room for their contents. They go before the queue.
 	idle          []host.Signal // These wait for the last write to end.
 	ready         []*entry      // These are to be advanced.
 	all           []*entry      // These have started, and have not ended.
@@ -130,9 +134,9 @@ type entry struct {
 	driver driver
 	done   func(Verdict, error)
 	loop   *loop
-	size   int
 
 	// The loop's mutex guards these.
+	size   int           // It has room for so many bytes.
 	listed bool          // It is in all, so it belongs to the loop's goroutine.
 	index  int           // This is its place there.
 	woken  bool          // It needs advancing. If it is listed, it is among the ready.
@@ -188,7 +192,36 @@ func (l *loop) start(ctx context.Context, e *entry) error {
 }
 
 func (l *loop) hasRoom(size int) bool {
-	return l.writes == 0 || l.writes < l.limits.Writes && l.bytes+size <= l.limits.Bytes
+	return l.writes == 0 || l.writes < l.limits.Writes && l.bytes+size <= l.limits.Bytes && len(l.rereads) == 0
+}
+
+func (l *loop) hasBytes(size int) bool { return l.bytes == 0 || l.bytes+size <= l.limits.Bytes }
+
+// takeRoom reports whether a read has room for the contents that have arrived.
+func (e *entry) takeRoom(size int) bool {
+	l := e.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if e.size == 0 && l.hasBytes(size) {
+		e.size = size
+		l.bytes += size
+	}
+	return e.size > 0
+}
+
+// awaitRoom follows if it has none. The next reply may bring another version, so it waits for room for the largest.
+func (e *entry) awaitRoom(ctx context.Context) error {
+	l := e.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := &roomWaiter{MaxContents, l.rt.NewSignal()}
+	l.rereads = append(l.rereads, w)
+	l.admit()
+	if err := l.awaitTurn(ctx, &l.rereads, w); err != nil {
+		return err
+	}
+	e.size = w.size
+	return nil
 }
 
 // reserve waits for room, in turn.
@@ -201,18 +234,28 @@ func (l *loop) reserve(ctx context.Context, size int) error {
 	}
 	w := &roomWaiter{size, l.rt.NewSignal()}
 	l.queue = append(l.queue, w)
+	return l.awaitTurn(ctx, &l.queue, w)
+}
+
+// awaitTurn returns once admit has taken a waiter from its list.
+func (l *loop) awaitTurn(ctx context.Context, list *[]*roomWaiter, w *roomWaiter) error {
 	l.unlocked(func() { w.signal.Wait(ctx, host.Forever) })
-	i := slices.Index(l.queue, w)
+	i := slices.Index(*list, w)
 	if i < 0 {
 		return nil
 	}
-	l.queue = slices.Delete(l.queue, i, i+1)
+	*list = slices.Delete(*list, i, i+1)
 	l.admit()
 	return fmt.Errorf("the pipeline is full: %w", context.Cause(ctx))
 }
 
 // admit passes room on to those who wait for it.
 func (l *loop) admit() {
+	for len(l.rereads) > 0 && l.hasBytes(l.rereads[0].size) {
+		l.bytes += l.rereads[0].size
+		l.rereads[0].signal.Notify()
+		l.rereads = slices.Delete(l.rereads, 0, 1)
+	}
 	for len(l.queue) > 0 && l.hasRoom(l.queue[0].size) {
 		l.writes, l.bytes = l.writes+1, l.bytes+l.queue[0].size
 		l.queue[0].signal.Notify()

@@ -320,3 +320,27 @@ func TestReadThatShowsARollbackHoldsUpNoOtherInItsPipeline(t *testing.T) {
 		s.is(other, nil)
 	})
 }
+
+func TestAPipelinesReadsHoldNoMoreContentsThanItsLimit(t *testing.T) {
+	play(t, func(s *stage) {
+		const reads, size = 40, 200 << 10
+		c := s.client()
+		s.expect(Committed)(c.Put(s.ctx, object, make([]byte, size)))
+		p, read, most := c.Pipeline(PipelineLimits{Bytes: 2 * MaxContents}), 0, 0
+		s.requests = nil
+		for range reads {
+			s.is(p.Get(s.ctx, object, func(v Value, err error) {
+				s.is(err, nil)
+				s.equal("the size", len(v.Contents), size)
+				s.sleep(10 * time.Millisecond) // All the other replies arrive meanwhile.
+				read, most = read+1, max(most, p.loop.bytes)
+			}), nil)
+		}
+		p.Wait()
+		s.equal("the reads", read, reads)
+		s.equal("the most bytes are within the limit", most >= size && most <= 2*MaxContents, true)
+		s.equal("the bytes left", p.loop.bytes, 0)
+		sent := len(s.calls())
+		s.equal("some are sent twice, and none more often", sent > reads && sent < 2*reads, true)
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/listing"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -84,6 +85,8 @@ type reading struct {
 	// A read in a pipeline has one of these.
 	onHead  func(Head, error)
 	onValue func(Value, error)
+	// room is nil unless a pipeline bounds the contents that its reads hold.
+	room *entry
 }
 
 var readings = sync.Pool{New: func() any { return new(reading) }}
@@ -119,6 +122,8 @@ func (w *op) startRead(refreshed result) action {
 // readAnswered takes the proven answer. If that shows a rollback, the shard must be sent the evidence, which takes a goroutine.
 func (w *op) readAnswered(r result) action {
 	switch w.reading.answer = r; {
+	case errors.Is(r.err, link.ErrNoRoom):
+		return action{do: doTask, task: (*op).awaitRoom, then: (*op).startRead}
 	case r.err != nil:
 		return w.endRead(r)
 	case len(r.facts) > 0 && !w.covers(r.facts[0].Head):
@@ -126,6 +131,8 @@ func (w *op) readAnswered(r result) action {
 	}
 	return w.endRead(result{err: w.concludeRead(context.Background())})
 }
+
+func (w *op) awaitRoom(ctx context.Context) error { return w.reading.room.awaitRoom(ctx) }
 
 func (w *op) concludeRead(ctx context.Context) error {
 	r := w.reading

@@ -460,3 +460,16 @@ func TestAPutThatCannotBeWrappedAgainIsSealedAgain(t *testing.T) {
 		s.equal("whether all else is the same", second.EqualVT(first), true)
 	})
 }
+
+func TestTheRepeatOfALargeWriteThatHasCommittedUploadsNothing(t *testing.T) {
+	play(t, func(s *stage) {
+		c, large := s.client(), string(make([]byte, 2*maxBlindRetry))
+		for _, arrives := range []bool{true, false} {
+			id := s.doubt(c, large, arrives)
+			s.requests = nil
+			s.equal("earlier", s.put(c, large, WithID(id)).Earlier, true)
+			s.equal("it is uploaded", slices.ContainsFunc(s.requests, isCommit), !arrives)
+			s.equal("the intents", len(must.Get(c.intents.Unsettled(s.ctx, object))), 0)
+		}
+	})
+}

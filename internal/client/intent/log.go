@@ -102,20 +102,34 @@ func (d *Directory) recovering(k kind, object string, fields []byte) {
 // since a later intent is what keeps a repeated command from committing twice.
 func scan(data []byte, apply func(k kind, object string, fields []byte)) (end int) {
 	for at := 0; len(data)-at >= recordOverhead; {
-		rest := data[at:]
-		size := 8 + int64(binary.BigEndian.Uint32(rest[4:]))
-		fields := recordOverhead + int64(binary.BigEndian.Uint16(rest[9:]))
-		fits := fields <= min(size, recordOverhead+proof.MaxObjectName)
+		k, object, fields, size := parseRecord(data[at:])
 		switch {
-		case fits && size <= int64(len(rest)) && crc32.Checksum(rest[4:size], castagnoli) == binary.BigEndian.Uint32(rest):
-			apply(kind(rest[8]), string(rest[recordOverhead:fields]), rest[fields:size])
-			at += int(size)
+		case size > 0:
+			apply(k, string(object), fields)
+			at += size
 			end = at
-		case fits && at == end: // Skip this record's name, since whoever chose it could have spelled a record in it.
-			at += int(fields)
+		case object != nil && at == end: // Skip this record's name, since whoever chose it could have spelled a record in it.
+			at += recordOverhead + len(object)
 		default:
 			at++
 		}
 	}
 	return end
+}
+
+// parseRecord reads the record at the start of some data. The size is 0 unless that is intact. The object is nil unless its length is plausible.
+func parseRecord(data []byte) (_ kind, object, fields []byte, size int) {
+	if len(data) < recordOverhead {
+		return 0, nil, nil, 0
+	}
+	end := 8 + int64(binary.BigEndian.Uint32(data[4:]))
+	fieldsAt := recordOverhead + int(binary.BigEndian.Uint16(data[9:]))
+	if int64(fieldsAt) > min(end, recordOverhead+proof.MaxObjectName) {
+		return 0, nil, nil, 0
+	}
+	object = data[recordOverhead:min(fieldsAt, len(data))]
+	if end > int64(len(data)) || crc32.Checksum(data[4:end], castagnoli) != binary.BigEndian.Uint32(data) {
+		return 0, object, nil, 0
+	}
+	return kind(data[8]), object, data[fieldsAt:end], int(end)
 }

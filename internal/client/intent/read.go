@@ -28,7 +28,7 @@ func (d *Directory) read() error {
 			side, err = readSideFiles(l.dir)
 		}
 		// Another process may cut the log short between the look at its size and the read, as it does on a full disk.
-		for again := err == nil; again; again = errors.Is(err, io.EOF) && l.lock == nil {
+		for again := err == nil; again; again = (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) && l.lock == nil {
 			l.closeFile()
 			tail, replaced, err = d.readTail()
 		}
@@ -78,6 +78,7 @@ func (d *Directory) forgetOthers() {
 }
 
 // readTail opens the log, and returns what follows the part that was read, or all records if the log is another.
+// The end moves over any records that it leaves out.
 func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 	l := &d.log
 	f, err := l.dir.Open(fileName)
@@ -109,23 +110,24 @@ func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 	if replaced = edition != 0 && (edition != l.edition || size < l.end || !l.endsAsRead()); replaced || edition == 0 {
 		from = int64(headerSize)
 	}
-	if tail = make([]byte, size-from); len(tail) > 0 {
-		if _, err := f.ReadAt(tail, from); err != nil {
-			return nil, false, err
-		}
+	tail, omitted, err := readCondensed(f, span{from, size})
+	if err != nil {
+		return nil, false, err
 	}
 	if replaced || edition == 0 {
 		l.last = nil
 	}
-	l.edition, l.end, l.named = edition, from, l.named && !replaced
+	l.edition, l.end, l.named = edition, from+omitted, l.named && !replaced
 	return tail, replaced, nil
 }
 
+// lastBytes is how many a reader keeps, to know the log again.
+const lastBytes = 64
+
 // advance moves the end over records that the state has.
 func (l *logFile) advance(records []byte) {
-	const enough = 64
 	if l.end += int64(len(records)); len(records) > 0 {
-		l.last = append(l.last[:0], records[max(len(records)-enough, 0):]...)
+		l.last = append(l.last[:0], records[max(len(records)-lastBytes, 0):]...)
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	// The log is rewritten once it is this many times the state's size, plus the slack.
 	garbageFactor = 4
 	garbageSlack  = 1 << 20
+	// A busy client has intents of about this many bytes under way at most. Any more are only waiting.
+	busyIntentBytes = 64 << 20
 )
 
 // logFile is what the writer knows of the log.
@@ -354,10 +356,10 @@ func (d *Directory) busy() bool { return len(d.state.intents) >= host.Crowd }
 func (d *Directory) tolerated() int64 {
 	size := int64(d.state.size())
 	switch {
-	case d.busy(): // Its garbage comes so fast that rewrites would be much of its work.
-		return 3*garbageFactor*size + garbageSlack
 	case d.closed: // The next process has to read it all before its first call.
 		return size*3/2 + garbageSlack
+	case d.busy(): // Its garbage comes so fast that rewrites would be much of its work.
+		return garbageFactor*(size+2*int64(d.state.headBytes+min(d.state.intentBytes, busyIntentBytes))) + garbageSlack
 	}
 	return garbageFactor*size + garbageSlack
 }
