@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -300,4 +301,32 @@ func TestWriterThatIsTurnedAwayGivesUpItsTurn(t *testing.T) {
 			must.Equal(t, c.a.figures().LapsedTurns, 0)
 		})
 	}
+}
+
+func TestManyUpdatesOfOneClientKeepTheirObjectBusy(t *testing.T) {
+	c := newCluster(t)
+	k, began := c.newClient(), c.Now()
+	var commits [14]int // These are those of each second.
+	for range 600 {
+		k.process.Go(func() {
+			for {
+				ctx, cancel := k.process.WithDeadline(time.Minute)
+				err := byUpdateThatTakes(10*time.Millisecond)(ctx, k)
+				cancel()
+				second := int((c.Now() - began) / time.Second)
+				if second >= len(commits) {
+					return
+				}
+				if err == nil {
+					commits[second]++
+				}
+			}
+		})
+	}
+	c.RunFor(time.Duration(len(commits)) * time.Second)
+	var broken error
+	if slices.Min(commits[1:]) < slices.Max(commits[1:])/3 {
+		broken = fmt.Errorf("the commits of each second are %v", commits)
+	}
+	known.Issue(t, "many-updates-collapse", broken)
 }
