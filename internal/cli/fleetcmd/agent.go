@@ -30,7 +30,7 @@ The commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK
 
 --check runs before a new version is installed, and the old file stays if it fails. It gets the new contents on
 standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name, among copies of the neighbours of PATH.
-With --dir, they name a copy of the new directory. If the agent may mount, the check sees that at PATH too.
+With --dir, they name a copy of the new directory. If the agent may mount, the check sees the new contents at PATH too.
 
 --when runs after the check. If it exits 0, the version is installed. If it exits 1, the version is reported as scheduled, and
 it runs again within 10 s. Anything else is a failure. Going back and repairs don't wait. Nor do the contents from before this

@@ -28,6 +28,8 @@ type candidate struct {
 	terms   terms
 	stage   stage
 	checked bool
+	// disturbed means that its last check was void, since the file was replaced meanwhile. Writes wait for the next, so that one ends.
+	disturbed bool
 	// delayed means that --when has last said not now.
 	delayed bool
 	// inWindow means that --when has said now, since the candidate last got its turn.
@@ -198,6 +200,10 @@ func (m *machine) passesStage() bool {
 // canFail reports whether a new trial could fail, and so needs something to go back to.
 func (s *state) canFail() bool { return s.hooks || s.within > 0 }
 
+func (s *state) rerunsCheck() bool {
+	return s.admission.candidate.disturbed && !s.admission.checking.IsZero()
+}
+
 func (s *state) checkIsDue() bool {
 	return s.admission.candidate.stage == checking && s.mayAct() && !s.runsCommand()
 }
@@ -209,10 +215,11 @@ func (e checkEnded) happen(m *machine) {
 	c := &m.admission.candidate
 	isCandidate := m.admission.checking == c.Hash
 	m.admission.checking = ledgerlock.Hash{}
+	c.disturbed = isCandidate && errors.Is(e.err, errDisturbed)
 	switch {
 	case errors.Is(e.err, errInterrupted):
 		m.keeper.blind = true
-	case !isCandidate:
+	case !isCandidate, c.disturbed:
 	case e.err != nil:
 		m.failCandidate(stepCheck, fmt.Errorf("the check failed for %s, which was not installed: %w", c.name(), e.err))
 	default:

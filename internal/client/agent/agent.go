@@ -100,6 +100,9 @@ func Run(ctx context.Context, c Config) (err error) {
 			return err
 		}
 	}
+	if c.Check != "" {
+		d.prepareForChecks()
+	}
 	if d.records, err = openRecords(c.StateDir, c.Profile.Credentials.CA.Cluster.String(), c.Object, &d.target); err != nil {
 		return err
 	}
@@ -165,16 +168,7 @@ func (d *driver) prepareForTrees() error {
 			return fmt.Errorf("the agent replaces all that is in %s, so its %s must be elsewhere", d.File, own[0])
 		}
 	}
-	if err := checkNoneKeptWithin(d.File); err != nil {
-		return err
-	}
-	if d.Check != "" {
-		err := withMount(filepath.Dir(d.File), filepath.Dir(d.File), func() error { return nil })
-		if d.mayMount = err == nil; err != nil {
-			d.Note("this agent may not mount (%v), so its check finds the new files only under \"$1\", and the old ones under %s", err, d.File)
-		}
-	}
-	return nil
+	return checkNoneKeptWithin(d.File)
 }
 
 // isWithin reports whether a path, which need not exist yet, leads through a directory.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -46,4 +48,76 @@ func TestWhatRootLeavesStopsNoCheckOrChangeOfTheUser(t *testing.T) {
 		must.Do(tree.replace(bundleOf(text), func(string) {}))
 		must.Equal(t, string(must.Get(readTree("tree"))), string(bundleOf(text)))
 	}
+}
+
+func (d *driver) mustMount(t *testing.T) {
+	if d.prepareForChecks(); !d.mayMount {
+		t.Skip("this user may not mount")
+	}
+}
+
+func TestTheCheckSeesTheNewFileAtTheRealPath(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		d, all := withNeighbours(t)
+		d.mustMount(t)
+		before := all()
+		if isNew {
+			must.Do(os.Rename(d.File, d.File+"~"))
+		}
+		d.Check = fmt.Sprintf(`cd '%s'; test "$(cat beside conf.d/*.conf out confi?)" = abcN && : >config`, filepath.Dir(d.File))
+		must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
+		must.Equal(t, exists(d.File), !isNew)
+		if isNew {
+			must.Do(os.Rename(d.File+"~", d.File))
+		}
+		must.Equal(t, all(), before)
+	}
+}
+
+func TestWhatTheCopyLacksIsLentReadOnly(t *testing.T) {
+	d, all := withNeighbours(t)
+	d.mustMount(t)
+	dir := filepath.Dir(d.File)
+	must.Do(errors.Join(os.WriteFile(dir+"/large", []byte("L"), 0o600), os.Truncate(dir+"/large", maxNeighbourBytes+1)))
+	for i := range maxNeighbours {
+		must.Do(os.Link(dir+"/beside", fmt.Sprint(dir, "/conf.d/", i)))
+	}
+	before := all()
+	d.Check = `cd "$(dirname "$1")"; test "$(head -c 1 large; cat conf.d/*.conf conf.d/4999 conf.d/relative)" = LbaN && ! rm conf.d/below.conf && ! cp beside large`
+	must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
+	must.Equal(t, all(), before)
+}
+
+func TestARepairStopsACheckOverTheRealPathAndWaitsForItsNextRun(t *testing.T) {
+	d, runs := offlineDir(t), t.TempDir()+"/runs"
+	d.mustMount(t)
+	// Each run makes the real directory drift, through a descriptor from outside its view, and then judges the real path.
+	real := must.Get(os.Open(filepath.Dir(d.File)))
+	defer real.Close()
+	d.Check = fmt.Sprintf(`printf x >>'%s'; : >/proc/%d/fd/%d/config/stray; sleep 2.5; printf y >>'%[1]s'; : >'%[4]s/by-check'; ! grep broken '%[4]s/main'`,
+		runs, os.Getpid(), real.Fd(), d.File)
+	d.state.checks = true
+	d.give(t, 2, string(bundleOf("broken")))
+	must.Equal(t, d.state.admission.candidate.failedStep, stepCheck)
+	must.Equal(t, string(must.Get(os.ReadFile(runs))), "xxy")
+	must.Equal(t, string(must.Get(readTree(d.File))), string(bundleOf("old")))
+}
+
+func TestACheckMayRunAsTheFilesOwnerAndReadsNoMoreThanThatMay(t *testing.T) {
+	const user = 4711
+	home := must.Get(os.MkdirTemp("/tmp", "ledgerlock-home-")) // The user must be able to enter the directories above.
+	t.Cleanup(func() { _ = os.RemoveAll(home) })
+	if os.Geteuid() != 0 || os.Chown(home, user, user) != nil {
+		t.Skip("only root can give a file away")
+	}
+	d, closed := offline(t, ""), t.TempDir()
+	d.target = must.Get(findTarget(home + "/config"))
+	for _, name := range []string{"config", "beside"} {
+		must.Do(errors.Join(os.WriteFile(home+"/"+name, nil, 0o600), os.Chown(home+"/"+name, user, user)))
+	}
+	must.Do(errors.Join(os.WriteFile(home+"/roots", nil, 0o600), os.Chmod(closed, 0o700), os.WriteFile(closed+"/key", nil, 0o644), os.Symlink(closed+"/key", home+"/key")))
+	must.Get(d.target.read(io.Discard))
+	cmd := shell(`cd "$(dirname "$1")" && cat "$1" beside && ! cat roots && ! cat key`, "sh", must.Get(d.stage([]byte("new"))).staged)
+	cmd.SysProcAttr.Credential, cmd.Dir = &syscall.Credential{Uid: user, Gid: user}, home
+	must.Equal(t, string(must.Get(cmd.Output())), "new")
 }

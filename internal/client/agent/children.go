@@ -163,14 +163,18 @@ func waitFor(pid int, timeout time.Duration, meanwhile func()) (status syscall.W
 
 // kill ends a command's process group, and reports whether all of it has gone.
 func kill(pid int) bool {
-	_ = syscall.Kill(-pid, syscall.SIGKILL)
-	_ = syscall.Kill(pid, syscall.SIGKILL) // The process may have left its group.
+	killGroup(pid)
 	for deadline := time.Now().Add(killGrace); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		if !survives(pid) && errors.Is(syscall.Kill(-pid, 0), syscall.ESRCH) {
 			return true
 		}
 	}
 	return !survives(pid)
+}
+
+func killGroup(pid int) {
+	_ = syscall.Kill(-pid, syscall.SIGKILL)
+	_ = syscall.Kill(pid, syscall.SIGKILL) // The process may have left its group.
 }
 
 // survives reports whether a command that was killed is still there, or has left a process that the agent may not signal.

@@ -18,6 +18,7 @@ func (*runner) run(command, io.Writer, time.Duration, func(), func()) error { re
 func shell(string, ...string) *exec.Cmd                                     { return new(exec.Cmd) }
 func notifyOfChildren(chan<- os.Signal)                                     {}
 func isImmutable(string) bool                                               { return false }
+func killGroup(int)                                                         {}
 func reap()                                                                 {}
 
 func showBusy(string) (end func(), blocked bool) { return func() {}, false }

@@ -41,10 +41,10 @@ func (c *claim) hold(path string) error {
 	return nil
 }
 
-// keptAbove returns the nearest directory above a path for which isKept holds, or "".
-func keptAbove(path string, isKept func(dir string) bool) string {
+// dirAbove returns the nearest directory above a path for which matches holds, or "".
+func dirAbove(path string, matches func(dir string) bool) string {
 	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		if isKept(dir) {
+		if matches(dir) {
 			return dir
 		}
 	}
@@ -53,7 +53,7 @@ func keptAbove(path string, isKept func(dir string) bool) string {
 
 // checkNotWithinKept refuses a path in a directory that a running agent keeps, since each agent would undo the other's work.
 func checkNotWithinKept(path string) error {
-	if dir := keptAbove(path, isClaimed); dir != "" {
+	if dir := dirAbove(path, isClaimed); dir != "" {
 		return fmt.Errorf("%w, and with it %s", anotherAgent(dir), path)
 	}
 	return nil

@@ -4,11 +4,11 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -142,12 +142,18 @@ func TestACheckThatWritesBesideItsFileChangesNothing(t *testing.T) {
 	must.Equal(t, all(), before)
 }
 
-func TestTheCheckGoesWithoutANeighbourThatIsTooLarge(t *testing.T) {
+func TestTheCheckFindsWhatLiesAboveTheFilesDirectory(t *testing.T) {
 	d, _ := withNeighbours(t)
-	var notes string
-	d.Note = func(format string, args ...any) { notes += fmt.Sprintf(format, args...) }
-	must.Do(os.WriteFile(filepath.Dir(d.File)+"/a.log", make([]byte, ledgerlock.MaxContents+1), 0o600))
-	d.Check = `cd "$(dirname "$1")"; test -e beside -a ! -e a.log`
+	above := filepath.Dir(filepath.Dir(d.File))
+	must.Do(os.WriteFile(above+"/other.conf", []byte("o"), 0o600))
+	d.Check = fmt.Sprintf(`cd "$(dirname "$1")"; test "$(cat ../*.conf ../../%s/*.conf ../%s/config)" = ooN`, filepath.Base(above), filepath.Base(filepath.Dir(d.File)))
 	must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
-	must.Equal(t, strings.Contains(notes, "lacks 1 of") && strings.Contains(notes, "a.log"), true)
+}
+
+func TestACopyThatLacksANeighbourFailsTheCheck(t *testing.T) {
+	d, _ := withNeighbours(t)
+	large := filepath.Dir(d.File) + "/a.log"
+	must.Do(errors.Join(os.WriteFile(large, nil, 0o600), os.Truncate(large, maxNeighbourBytes+1)))
+	d.Check = "true"
+	must.Fail(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), "would lack "+large)
 }

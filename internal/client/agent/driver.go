@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -37,6 +38,7 @@ type driver struct {
 	records                             *records
 	checkRunner, whenRunner, hookRunner commands
 	mayMount                            bool
+	mountedCheck                        *exec.Cmd // This check runs in a view, and has not been stopped. It is usually nil.
 
 	source   source
 	reporter *reporter
@@ -88,6 +90,8 @@ func (d *driver) open() (*started, error) {
 	}
 	if d.IsDir {
 		d.target.findGoodTree(r.lastPassed(), d.contents)
+	} else {
+		r.forgetEnvelopes(d.contents)
 	}
 	d.state.record = r // The first look needs it.
 	// A directory always has the step of the hook, since that ends with a look at the mounts.
@@ -318,6 +322,7 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 	if err = errors.Join(t.checkUnlinked(), d.claim.hold(t.path), err); err != nil {
 		return fileWritten{err: err}
 	}
+	d.stopCheck()
 	d.step("recorded")
 	before := t.seen
 	switch {

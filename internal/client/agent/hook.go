@@ -20,15 +20,19 @@ const maxTail = 1 << 10
 // command is a check, a --when or a hook.
 type command struct {
 	*exec.Cmd
-	// It sees the directory mountFrom in the place of mountAt, unless they are empty.
-	mountFrom, mountAt string
+	view *view // This is nil for a command that sees what the agent sees.
 }
 
 func (c command) start() error {
-	if c.mountAt == "" {
+	if c.view == nil {
 		return c.Start()
 	}
-	return withMount(c.mountFrom, c.mountAt, c.Start)
+	return inNamespace(func() error {
+		if err := c.view.enter(); err != nil {
+			return err
+		}
+		return c.Start()
+	})
 }
 
 // commands is a runner, or a test's stand-in for one.

@@ -146,7 +146,7 @@ func (s *state) writeIsDue() bool {
 	switch {
 	case !s.mayAct() || k.placed || !s.has(s.wanted()) || s.running[writePause] || s.installs():
 		return false
-	case k.rerunsHook(), s.outOfRuns(), s.releasesTrial():
+	case k.rerunsHook(), s.rerunsCheck(), s.outOfRuns(), s.releasesTrial():
 		return false
 	}
 	return !k.edited || !s.admits() && (s.trial() == nil || !s.running[firstHead])

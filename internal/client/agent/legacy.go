@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 )
 
 // legacy has the fields that only formats 1 and 2 have, as releases up to 0.5 wrote them. Those name the wanted version at the top.
@@ -112,4 +113,13 @@ func (r *record) fillInChanges() {
 		fill(&r.Versions[i], r.Versions[:i])
 	}
 	fill(&r.Next, r.Versions)
+}
+
+// forgetEnvelopes drops the versions that release 0.5 wrote to the file with their envelopes on, so the head is installed anew.
+func (r *record) forgetEnvelopes(contents map[ledgerlock.Hash][]byte) {
+	isWrapped := func(e entry) bool { return e.Version > 0 && envelope.Is(contents[e.Contents]) }
+	if w := r.wanted(); w != nil && isWrapped(*w) {
+		r.Done, r.Runs, r.Waits = false, 0, 0
+	}
+	r.remove(isWrapped)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -156,5 +157,14 @@ func TestOnlyARecordWithNoTrialAndNoRejectionHasTheFormatOfEarlierReleases(t *te
 		s.expect("the record", stored(), "format 3, version 2, done true")
 		s.apply("last")
 		s.expect("the record", stored(), "format 1, version 4, done true")
+	})
+}
+
+func TestAnEnvelopeThatRelease05HasWrittenIsReplaced(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good", string(envelope.Approved([]byte("signatures"), []byte("new"))))
+		s.chain[1].contents, s.hooks = []byte("new"), nil // This release takes the envelope off.
+		s.run(time.Minute)
+		s.ends("new", "new", "2 applied")
 	})
 }

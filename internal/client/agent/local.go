@@ -100,9 +100,9 @@ func leaveMark(path, suffix string) error {
 // checkKeptByItself refuses a path within a directory that an agent keeps, even if that agent is not running now.
 func (t *target) checkKeptByItself() error {
 	hasRecord := func(path string) bool { return exists(t.at(path).mirrorFile()) }
-	dir := keptAbove(t.path, isClaimed)
+	dir := dirAbove(t.path, isClaimed)
 	if dir == "" && !isClaimed(t.path) && !hasRecord(t.path) {
-		dir = keptAbove(t.path, hasRecord)
+		dir = dirAbove(t.path, hasRecord)
 	}
 	if dir != "" {
 		return fmt.Errorf("an agent keeps all of %s, so give that directory in the place of %s", dir, t.path)

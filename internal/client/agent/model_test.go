@@ -287,7 +287,7 @@ func (w *world) perform() event {
 		if w.agent.hasRoots() {
 			w.checkApproved(a.entry, true)
 		}
-		w.inCommand = true
+		w.inCommand, w.fileReplaced = true, false
 	case runWhen:
 		if refusal != nil {
 			return whenEnded{refusal}
@@ -399,6 +399,10 @@ func (w *world) endCommand() {
 	w.noteWait()
 	if checking := w.agent.admission.checking; !checking.IsZero() {
 		c := w.agent.admission.candidate
+		if w.isDir && w.fileReplaced { // The check of a directory is mounted over it.
+			w.tell(checkEnded{errDisturbed})
+			return
+		}
 		w.tell(checkEnded{map[bool]error{true: errExit}[c.Hash == checking && is(c.Contents, invalid)]})
 		return
 	}

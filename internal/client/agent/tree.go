@@ -240,7 +240,7 @@ func makeTree(parent *os.Root, name string, contents []byte, access *host.Access
 	}
 	defer top.Close()
 	if access != nil {
-		if err := access.ApplyToDir(top); err != nil {
+		if err := access.ApplyToOpen(top); err != nil {
 			return err
 		}
 	}

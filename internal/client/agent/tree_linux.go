@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 
@@ -64,31 +63,4 @@ func isMountPoint(path string) bool {
 	}
 	var dir, above unix.Stat_t
 	return unix.Lstat(path, &dir) == nil && dir.Mode&unix.S_IFMT == unix.S_IFDIR && unix.Stat(path+"/..", &above) == nil && dir.Dev != above.Dev
-}
-
-// withMount calls start on a thread for which one directory stands in another's place. The processes that it starts inherit
-// that view, and nothing else sees it. It needs the right to mount.
-func withMount(from, to string, start func() error) error {
-	done := make(chan error)
-	go func() {
-		runtime.LockOSThread() // The thread ends with this goroutine, since it stays locked.
-		if unix.Gettid() == unix.Getpid() {
-			defer runtime.UnlockOSThread() // But the first thread never ends, and stands for the process in /proc.
-			done <- withMount(from, to, start)
-			return
-		}
-		err := unix.Unshare(unix.CLONE_NEWNS)
-		if err == nil {
-			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
-		}
-		if err == nil {
-			err = unix.Mount(from, to, "", unix.MS_BIND, "")
-		}
-		if err != nil {
-			done <- os.NewSyscallError("mount", err)
-			return
-		}
-		done <- start()
-	}()
-	return <-done
 }

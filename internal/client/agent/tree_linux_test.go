@@ -125,12 +125,21 @@ func TestTheCheckSeesTheNewDirectoryInPlaceAndCannotChangeTheRealOne(t *testing.
 	d.contents[ledgerlock.Hash{2}] = bundleOf("new")
 	d.Check = `test "$(cat "$1/main" "$1"/more/*)" = newnew && : >"$1/main" && : >"$1/../beside"`
 	must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
-	if d.mayMount = withMount(d.File, d.File, func() error { return nil }) == nil; d.mayMount {
+	if d.prepareForChecks(); d.mayMount {
 		d.Check = fmt.Sprintf(`cd '%s'; test "$(cat main more/*)" = newnew && rm -r main more`, d.File)
 		must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
 	}
 	must.Equal(t, string(must.Get(readTree(d.File))), string(bundleOf("old")))
 	must.Equal(t, len(must.Get(os.ReadDir(filepath.Dir(d.File)))), 2) // The other is the recovery folder.
+}
+
+func withMount(from, to string, do func() error) error {
+	return inNamespace(func() error {
+		if err := bind(from, to); err != nil {
+			return err
+		}
+		return do()
+	})
 }
 
 func TestADirectoryWithAMountInItIsNotReplaced(t *testing.T) {

@@ -2,5 +2,5 @@ package host
 
 import "os"
 
-// ApplyToDir is Apply for a new directory of mode 0700. What is made in it afterwards inherits as in the original.
-func (a *Access) ApplyToDir(dir *os.File) error { return a.Apply(osFile{dir}) }
+// ApplyToOpen is Apply for a new file or directory that only its owner may use. What is made in a directory afterwards inherits as in the original.
+func (a *Access) ApplyToOpen(f *os.File) error { return a.Apply(osFile{f}) }
