@@ -84,6 +84,16 @@ func (t *target) giveFolder(owner int) error {
 	return errors.Join(f.Chown(owner, -1), f.Chmod(folderMode))
 }
 
+// ballast is a file that holds room during a trial, on a file system where even a rename needs some.
+func (t *target) ballast() string { return filepath.Join(t.folder(), "ballast") }
+
+// dropBallast makes that room free at once.
+func (t *target) dropBallast() {
+	if os.Remove(t.ballast()) == nil {
+		_ = t.disk.sync(host.DirAt(t.folder())) // The write that needs the room meets any error.
+	}
+}
+
 func (t *target) listCopies() (names []string) {
 	entries, _ := os.ReadDir(t.folder()) // What can't be listed can be neither read nor removed.
 	for _, e := range entries {
@@ -234,6 +244,7 @@ func (t *target) removeCopies(needed []ledgerlock.Hash) error {
 
 // removeFolder is for a file that the agent no longer keeps. The mirror goes last, so that no copy is left for an older record to find.
 func (t *target) removeFolder() error {
+	t.dropBallast()
 	if err := t.removeCopies(nil); err != nil || !exists(t.folder()) {
 		return err
 	}

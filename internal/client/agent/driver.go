@@ -323,6 +323,9 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 		return fileWritten{err: err}
 	}
 	d.stopCheck()
+	if w.entry.Status != onTrial {
+		t.dropBallast()
+	}
 	d.step("recorded")
 	before := t.seen
 	switch {
@@ -341,6 +344,9 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 		err = nil
 	default:
 		err = t.replaceWithCopy(sum, err)
+	}
+	if err == nil && w.install && d.state.canFail() {
+		makeBallast(t.ballast())
 	}
 	if err == nil && w.entry.Version > 0 {
 		d.Installed(Version{d.Object, d.File, w.entry.version})
@@ -386,6 +392,9 @@ func (d *driver) tidy(needed []ledgerlock.Hash) error {
 	defer end()
 	if held {
 		return errInterrupted
+	}
+	if d.state.trial() == nil {
+		t.dropBallast()
 	}
 	err := t.removeCopies(needed)
 	if err == nil && t.isDir {

@@ -64,3 +64,16 @@ func isMountPoint(path string) bool {
 	var dir, above unix.Stat_t
 	return unix.Lstat(path, &dir) == nil && dir.Mode&unix.S_IFMT == unix.S_IFDIR && unix.Stat(path+"/..", &above) == nil && dir.Dev != above.Dev
 }
+
+// makeBallast holds room on btrfs, which changes nothing in place. It leaves most of what is free, and is only a precaution.
+func makeBallast(path string) {
+	const most = 4 << 20
+	var system unix.Statfs_t
+	if unix.Statfs(filepath.Dir(path), &system) != nil || uint32(system.Type) != unix.BTRFS_SUPER_MAGIC {
+		return
+	}
+	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		_ = unix.Fallocate(int(f.Fd()), 0, 0, min(most, int64(system.Bavail)*int64(system.Bsize)/4))
+		_ = f.Close()
+	}
+}

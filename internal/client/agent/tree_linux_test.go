@@ -335,3 +335,19 @@ func TestADirectoryFromAnOverlaysImageIsRefused(t *testing.T) {
 	must.Fail(t, fromImage, "lower layer of an overlay")
 	must.Do(madeSince)
 }
+
+func TestAFullBtrfsDoesNotStopGoingBack(t *testing.T) {
+	image, disk := t.TempDir()+"/image", t.TempDir()
+	const prepare = `truncate -s 32M "$0" && mkfs.btrfs -q --mixed "$0" && mount -o loop "$0" "$1"`
+	if output, err := exec.Command("sh", "-c", prepare, image, disk).CombinedOutput(); err != nil {
+		t.Skipf("this machine gives no btrfs: %v: %s", err, output)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(disk, syscall.MNT_DETACH) })
+	d := offline(t, `grep -q good "$LEDGERLOCK_FILE" && exit; for i in 1 2 3; do cat /dev/zero >>"$LEDGERLOCK_FILE.log"; sync -f "$LEDGERLOCK_FILE"; done; exit 1`)
+	d.target = must.Get(findTarget(disk + "/config"))
+	d.File = d.target.path
+	d.give(t, 1, "good")
+	d.give(t, 2, "bad")
+	must.Do(d.write(t.Context(), writeFile{entry: *d.state.lastGood()}).err)
+	must.Equal(t, string(must.Get(os.ReadFile(d.File))), "good")
+}

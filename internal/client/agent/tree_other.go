@@ -20,3 +20,4 @@ func inodeOf(fs.FileInfo) uint64    { return 0 }
 func readMounts() []mount           { return nil }
 func exchange(string, string) error { return checkTrees() }
 func isMountPoint(string) bool      { return false }
+func makeBallast(string)            {}
