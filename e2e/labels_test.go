@@ -83,7 +83,10 @@ func TestTheRecordGivesBackTheLabelsAndTheReplacementThatARollbackTook(t *testin
 	swap()
 	c.each(c.Machines(), c.restart)
 	c.allAnswer()
+	c.admin().run(failed, "resume").says("the cluster has gone back: the record")
+	mount := c.unmountRecord() // Only an admin who goes on without the record can miss this rollback.
 	c.admin().resume()
+	mount()
 
 	c.admin().run(ok, "record", "check")
 	c.admin().run(ok, "clients", "a1").says("ring=1,site=ber")

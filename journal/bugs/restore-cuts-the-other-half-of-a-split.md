@@ -16,11 +16,11 @@ The act of a loss has no range. The restore gave a split's child the whole range
 
 ## Fix
 
-Any admin's sync gives the record the exact cut of each loss in the map, unless the map's mark says that it has them. Where only acts are left, a restore cuts the range that the shard is sure to have had, and puts the rest in doubt. It no longer refuses a source for a loss or a restore of which nothing is known, but puts all of it in doubt. See [the design](../restores-that-never-started.md#what-a-restore-cant-know).
+Any admin's sync gives the record the exact cut of each loss in the map, unless the map's mark says that it has them. A record that is begun again also gets the cuts of the cluster's own restore. Where only acts are left, a restore cuts the range that the shard is sure to have had, and puts the rest in doubt. It no longer refuses a source for a loss or a restore of which nothing is known, but puts all of it in doubt. See [the design](../restores-that-never-started.md#what-a-restore-cant-know).
 
 ## Test
 
-`rescue.TestARestoreRefusesOrRevivesNothingAfterEveryShortHistory`, whose rule against dropping a verdict now holds without the record too. `TestAMapHasTheCutOfEveryLossThatTheRecordGets`, `e2e.TestARecordThatIsBegunAgainGetsTheCutsOfEarlierLosses` and `scenario.TestARestoreKeepsWhatALossMayHaveGivenUpAndGivesNoVerdictForIt`.
+`rescue.TestARestoreRefusesOrRevivesNothingAfterEveryShortHistory`, whose rule against dropping a verdict now holds without the record too. `TestARecordThatWasBegunAgainRevivesNothingAndDropsNothing`, `TestAMapHasTheCutOfEveryLossThatTheRecordGets`, `e2e.TestARecordThatIsBegunAgainGetsTheCutsOfEarlierLosses` and `scenario.TestARestoreKeepsWhatALossMayHaveGivenUpAndGivesNoVerdictForIt`.
 
 ## Cost
 

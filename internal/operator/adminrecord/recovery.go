@@ -1,6 +1,7 @@
 package adminrecord
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type Cluster struct {
 	Dir string
 	// Cuts say what its restore has kept. They are nil if that was not recorded.
 	Cuts []*pb.HistoryCut
+	// MapRestore is nil, or stands in for those if the record was begun after the restore.
+	MapRestore *pb.Recovery_MapRestore
 	// UnsureCuts are those beyond which its restore has put verdicts in doubt.
 	UnsureCuts []*pb.HistoryCut
 	// Losses are the cuts of its accepted losses, and FloorMillis is the highest floor that any cut has left.
@@ -93,6 +96,7 @@ func (s *State) applyRecovery(e *pb.RecordEntry) {
 			c.Losses = append(c.Losses, cut)
 		}
 	}
+	c.MapRestore = cmp.Or(r.GetMapRestore(), c.MapRestore)
 	c.FloorMillis = max(c.FloorMillis, r.GetFloorMs())
 	c.MayHaveServed = c.MayHaveServed || r.GetStartsUnasked() || r.GetStart() != nil
 	s.OpenStarts = slices.DeleteFunc(s.OpenStarts, func(open OpenStart) bool { return slices.Contains(r.GetEndedStarts(), open.Number) })

@@ -113,7 +113,7 @@ func (k *Keeper) begin(ctx context.Context, r *Record, origin pb.RecordEntry_Ori
 	if err != nil {
 		return err
 	}
-	e := &pb.RecordEntry{Serving: new(m.RestoreTag())}
+	e := &pb.RecordEntry{Serving: new(m.RestoreTag()), Recovery: &pb.Recovery{MapRestore: m.OwnRestore()}}
 	e.NodeAddresses, e.AnchorAddresses = addressesIn(m)
 	if _, err := r.Begin(ctx, origin, e); err != nil && !errors.Is(err, ErrChanged) { // An interrupted command may have begun it.
 		return err

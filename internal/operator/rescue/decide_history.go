@@ -115,26 +115,28 @@ func (d *decision) laterCuts() laterCuts {
 	for _, c := range later {
 		switch {
 		case !c.MayHaveServed || c.Tag == "":
-		case c.Cuts == nil:
-			cuts.doubtAll(fmt.Sprintf("the restore %s has replaced the source's cluster, and no record says how much it kept", c.Tag))
+		case c.Cuts != nil:
+			cuts.add(d.cutsOfRestored(c, c.Cuts))
+		case c.MapRestore != nil && c.MapRestore.SourceEpoch == m.Settings.FirstEpoch:
+			cuts.add(d.cutsOfRestored(c, c.MapRestore.Cuts))
 		default:
-			cuts.add(d.cutsOfRestored(c))
+			cuts.doubtAll(fmt.Sprintf("the restore %s has replaced the source's cluster, and no record says how much it kept", c.Tag))
 		}
 	}
 	return cuts
 }
 
 // cutsOfRestored returns those of a cluster's restore, and of its losses.
-func (d *decision) cutsOfRestored(c *adminrecord.Cluster) laterCuts {
+func (d *decision) cutsOfRestored(c *adminrecord.Cluster, restore History) laterCuts {
 	past := newLosses()
-	for _, cut := range c.Cuts {
+	for _, cut := range restore {
 		if cut.Heir != 0 {
 			past.shards[cut.Heir] = &span{root: &pb.ShardInfo{Id: cut.Heir}, first: cut.First, last: cut.Last}
 			past.known = max(past.known, cut.Heir+1)
 		}
 	}
 	cuts := d.lossesOf(c, past)
-	cuts.known = append(cuts.known, c.Cuts...)
+	cuts.known = append(cuts.known, restore...)
 	if len(c.UnsureCuts) > 0 {
 		cuts.unsure, cuts.reasons = append(cuts.unsure, c.UnsureCuts...), append(cuts.reasons, fmt.Sprintf("the restore %s has put them in doubt", c.Tag))
 	}

@@ -548,6 +548,42 @@ func TestARestoreWithoutCutsPutsAllOfAnEarlierSourceInDoubt(t *testing.T) {
 	}
 }
 
+// restartRecord begins the record anew from the running cluster, as record restart does.
+func (w world) restartRecord() world {
+	w = w.then("restart the record")
+	begun := &pb.RecordEntry{Origin: pb.RecordEntry_LOSS, Serving: new(w.m.RestoreTag()), AccessChanges: w.accessLog, Access: w.m.Access}
+	begun.Recovery = &pb.Recovery{MapRestore: w.m.OwnRestore(), MapLosses: w.m.AcceptedLosses()}
+	w.entries, w.recorded = []*pb.RecordEntry{begun}, len(w.accessLog)
+	return w
+}
+
+func TestARecordThatWasBegunAgainRevivesNothingAndDropsNothing(t *testing.T) {
+	t.Parallel()
+	exact := 0
+	newWorld().visit(*historyLength, func(w world) {
+		if !w.started || w.openStart {
+			return
+		}
+		w = w.restartRecord()
+		for from, source := range w.sources {
+			plan := must.Get(Decide(w.evidence(from, hasRecord)))
+			for i, log := range source.logs {
+				kept := keptOf(plan, i, log)
+				for _, v := range log.verdicts {
+					keeps := slices.Contains(kept, v)
+					if keeps == w.givenUp[v.id] && (!keeps || !doubts(plan, i, v)) {
+						t.Fatalf("after %sa restore of source %d keeps %+v: %t", w.story, from, v, keeps)
+					}
+				}
+			}
+			if len(plan.Doubted) == 0 && source.Map.RestoreTag() != w.m.RestoreTag() {
+				exact++
+			}
+		}
+	})
+	must.Equal(t, exact > 0, true)
+}
+
 func TestAMapHasTheCutOfEveryLossThatTheRecordGets(t *testing.T) {
 	t.Parallel()
 	newWorld().visit(*historyLength, func(w world) {

@@ -50,3 +50,26 @@ func (m *ClusterMap) AcceptedLosses() (cuts []*HistoryCut) {
 	}
 	return cuts
 }
+
+// OwnRestore returns the cuts of the restore that has made this cluster. It returns nil unless the map has them all,
+// and they are all that was given up: a restore that has left anything out of its source has more.
+func (m *ClusterMap) OwnRestore() *Recovery_MapRestore {
+	heirs := slices.DeleteFunc(m.EveryShard(), func(s *ShardInfo) bool { return s.Loss == nil || s.Loss.Epoch > m.Settings.GetFirstEpoch() })
+	if len(heirs) == 0 {
+		return nil
+	}
+	newest := heirs[0].Loss // The others with its epoch are the restore's, and the rest are of earlier clusters.
+	heirs = slices.DeleteFunc(heirs, func(s *ShardInfo) bool { return s.Loss.Epoch != newest.Epoch })
+	slices.SortFunc(heirs, func(a, b *ShardInfo) int { return cmp.Compare(a.First, b.First) })
+	restore, next := &Recovery_MapRestore{SourceEpoch: newest.FirstEpoch}, uint64(0)
+	for _, heir := range heirs {
+		if heir.First != next || heir.Loss.RolledBack {
+			return nil
+		}
+		restore.Cuts, next = append(restore.Cuts, m.CutAt(heir)), heir.Last+1
+	}
+	if next != 0 {
+		return nil
+	}
+	return restore
+}

@@ -111,6 +111,7 @@ type Recovery struct {
 	EndedStarts   []uint64               `protobuf:"varint,6,rep,packed,name=ended_starts,json=endedStarts,proto3" json:"ended_starts,omitempty"` // the numbers of the entries that began them
 	StartsUnasked bool                   `protobuf:"varint,7,opt,name=starts_unasked,json=startsUnasked,proto3" json:"starts_unasked,omitempty"`  // The folders of a development cluster are about to appear, and need no word.
 	MapLosses     []*HistoryCut          `protobuf:"bytes,8,rep,name=map_losses,json=mapLosses,proto3" json:"map_losses,omitempty"`               // the cuts of all released losses that the cluster's map has, even from before the record
+	MapRestore    *Recovery_MapRestore   `protobuf:"bytes,9,opt,name=map_restore,json=mapRestore,proto3" json:"map_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +198,13 @@ func (x *Recovery) GetStartsUnasked() bool {
 func (x *Recovery) GetMapLosses() []*HistoryCut {
 	if x != nil {
 		return x.MapLosses
+	}
+	return nil
+}
+
+func (x *Recovery) GetMapRestore() *Recovery_MapRestore {
+	if x != nil {
+		return x.MapRestore
 	}
 	return nil
 }
@@ -364,6 +372,60 @@ func (x *Recovery_Testimony) GetVouched() bool {
 	return false
 }
 
+// MapRestore is what a cluster's map says of the restore that made it, for a record that is begun afterwards.
+// It is all that a source of the replaced cluster must respect, and says nothing to a source of any other.
+type Recovery_MapRestore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cuts          []*HistoryCut          `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	SourceEpoch   uint32                 `protobuf:"varint,2,opt,name=source_epoch,json=sourceEpoch,proto3" json:"source_epoch,omitempty"` // the first epoch of that cluster
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery_MapRestore) Reset() {
+	*x = Recovery_MapRestore{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery_MapRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery_MapRestore) ProtoMessage() {}
+
+func (x *Recovery_MapRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery_MapRestore.ProtoReflect.Descriptor instead.
+func (*Recovery_MapRestore) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{1, 2}
+}
+
+func (x *Recovery_MapRestore) GetCuts() []*HistoryCut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Recovery_MapRestore) GetSourceEpoch() uint32 {
+	if x != nil {
+		return x.SourceEpoch
+	}
+	return 0
+}
+
 // Start is recorded before an admin's word is sent. It is open until an entry ends it.
 type Recovery_Start struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -375,7 +437,7 @@ type Recovery_Start struct {
 
 func (x *Recovery_Start) Reset() {
 	*x = Recovery_Start{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +449,7 @@ func (x *Recovery_Start) String() string {
 func (*Recovery_Start) ProtoMessage() {}
 
 func (x *Recovery_Start) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +462,7 @@ func (x *Recovery_Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery_Start.ProtoReflect.Descriptor instead.
 func (*Recovery_Start) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{1, 2}
+	return file_recovery_proto_rawDescGZIP(), []int{1, 3}
 }
 
 func (x *Recovery_Start) GetFirst() bool {
@@ -429,7 +491,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x06R\x04last\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xaa\a\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\xc9\b\n" +
 	"\bRecovery\x126\n" +
 	"\arestore\x18\x01 \x01(\v2\x1c.ledgerlock.Recovery.RestoreR\arestore\x12*\n" +
 	"\x04loss\x18\x02 \x01(\v2\x16.ledgerlock.HistoryCutR\x04loss\x12!\n" +
@@ -439,7 +501,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\fended_starts\x18\x06 \x03(\x04R\vendedStarts\x12%\n" +
 	"\x0estarts_unasked\x18\a \x01(\bR\rstartsUnasked\x125\n" +
 	"\n" +
-	"map_losses\x18\b \x03(\v2\x16.ledgerlock.HistoryCutR\tmapLosses\x1a\xc8\x02\n" +
+	"map_losses\x18\b \x03(\v2\x16.ledgerlock.HistoryCutR\tmapLosses\x12@\n" +
+	"\vmap_restore\x18\t \x01(\v2\x1f.ledgerlock.Recovery.MapRestoreR\n" +
+	"mapRestore\x1a\xc8\x02\n" +
 	"\aRestore\x12*\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x16.ledgerlock.HistoryCutR\x04cuts\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x10\n" +
@@ -453,7 +517,11 @@ const file_recovery_proto_rawDesc = "" +
 	"\tTestimony\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.ledgerlock.RecordR\arecords\x12\x18\n" +
-	"\avouched\x18\x03 \x01(\bR\avouched\x1a\x94\x01\n" +
+	"\avouched\x18\x03 \x01(\bR\avouched\x1a[\n" +
+	"\n" +
+	"MapRestore\x12*\n" +
+	"\x04cuts\x18\x01 \x03(\v2\x16.ledgerlock.HistoryCutR\x04cuts\x12!\n" +
+	"\fsource_epoch\x18\x02 \x01(\rR\vsourceEpoch\x1a\x94\x01\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12;\n" +
 	"\x05lives\x18\x02 \x03(\v2%.ledgerlock.Recovery.Start.LivesEntryR\x05lives\x1a8\n" +
@@ -474,31 +542,34 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_recovery_proto_goTypes = []any{
-	(*HistoryCut)(nil),         // 0: ledgerlock.HistoryCut
-	(*Recovery)(nil),           // 1: ledgerlock.Recovery
-	(*Recovery_Restore)(nil),   // 2: ledgerlock.Recovery.Restore
-	(*Recovery_Testimony)(nil), // 3: ledgerlock.Recovery.Testimony
-	(*Recovery_Start)(nil),     // 4: ledgerlock.Recovery.Start
-	nil,                        // 5: ledgerlock.Recovery.Start.LivesEntry
-	(*Record)(nil),             // 6: ledgerlock.Record
+	(*HistoryCut)(nil),          // 0: ledgerlock.HistoryCut
+	(*Recovery)(nil),            // 1: ledgerlock.Recovery
+	(*Recovery_Restore)(nil),    // 2: ledgerlock.Recovery.Restore
+	(*Recovery_Testimony)(nil),  // 3: ledgerlock.Recovery.Testimony
+	(*Recovery_MapRestore)(nil), // 4: ledgerlock.Recovery.MapRestore
+	(*Recovery_Start)(nil),      // 5: ledgerlock.Recovery.Start
+	nil,                         // 6: ledgerlock.Recovery.Start.LivesEntry
+	(*Record)(nil),              // 7: ledgerlock.Record
 }
 var file_recovery_proto_depIdxs = []int32{
-	2, // 0: ledgerlock.Recovery.restore:type_name -> ledgerlock.Recovery.Restore
-	0, // 1: ledgerlock.Recovery.loss:type_name -> ledgerlock.HistoryCut
-	4, // 2: ledgerlock.Recovery.start:type_name -> ledgerlock.Recovery.Start
-	0, // 3: ledgerlock.Recovery.map_losses:type_name -> ledgerlock.HistoryCut
-	0, // 4: ledgerlock.Recovery.Restore.cuts:type_name -> ledgerlock.HistoryCut
-	3, // 5: ledgerlock.Recovery.Restore.testimony:type_name -> ledgerlock.Recovery.Testimony
-	0, // 6: ledgerlock.Recovery.Restore.unsure_cuts:type_name -> ledgerlock.HistoryCut
-	6, // 7: ledgerlock.Recovery.Testimony.records:type_name -> ledgerlock.Record
-	5, // 8: ledgerlock.Recovery.Start.lives:type_name -> ledgerlock.Recovery.Start.LivesEntry
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: ledgerlock.Recovery.restore:type_name -> ledgerlock.Recovery.Restore
+	0,  // 1: ledgerlock.Recovery.loss:type_name -> ledgerlock.HistoryCut
+	5,  // 2: ledgerlock.Recovery.start:type_name -> ledgerlock.Recovery.Start
+	0,  // 3: ledgerlock.Recovery.map_losses:type_name -> ledgerlock.HistoryCut
+	4,  // 4: ledgerlock.Recovery.map_restore:type_name -> ledgerlock.Recovery.MapRestore
+	0,  // 5: ledgerlock.Recovery.Restore.cuts:type_name -> ledgerlock.HistoryCut
+	3,  // 6: ledgerlock.Recovery.Restore.testimony:type_name -> ledgerlock.Recovery.Testimony
+	0,  // 7: ledgerlock.Recovery.Restore.unsure_cuts:type_name -> ledgerlock.HistoryCut
+	7,  // 8: ledgerlock.Recovery.Testimony.records:type_name -> ledgerlock.Record
+	0,  // 9: ledgerlock.Recovery.MapRestore.cuts:type_name -> ledgerlock.HistoryCut
+	6,  // 10: ledgerlock.Recovery.Start.lives:type_name -> ledgerlock.Recovery.Start.LivesEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -513,7 +584,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
