@@ -368,7 +368,7 @@ func (c *Client) AbortRollout(ctx context.Context, q RolloutQuery) (RolloutRepor
 // RevertRollout aborts a rollout, and then puts back each object's own earlier contents wherever the rollout's version is
 // still the head. It starts at most rate commits a second, unless that is 0, and reports on the objects where the rollout
 // had committed, or may have before a loss. The revert is a rollout under the new ID: it can be run again, shown, aborted and reverted.
-// It then reads the reports, and waits up to the Patience for any appliance that is not known to run the earlier contents.
+// It then reads the reports, and waits up to the Patience for the appliances that are online, or have never applied the earlier contents.
 func (c *Client) RevertRollout(ctx context.Context, q RolloutQuery, id ID, rate float64) (RolloutReport, error) {
 	return withFleet(ctx, c, q.Patience, func(f fleet.Fleet) (RolloutReport, error) { return f.Revert(ctx, q.query(), id, rate) })
 }

@@ -107,6 +107,7 @@ func TestRolloutTakesTheListThatEnrollTakes(t *testing.T) {
 	}
 	rollout(usage, sh.newID(), list[:2]...).says("--template")
 	rollout(usage, sh.newID(), append(list, "--template", "fleet/{name}/{site}")...).says("only {name}")
+	rollout(usage, sh.newID(), append(list, "--create", "--template", "fleet/*/{name}")...).says("can't have a *")
 	rollout(failed, sh.newID(), list...).says("fleet/a1/config", "--create")
 	c.holds(map[string]string{})
 

@@ -16,12 +16,12 @@ A revert read no reports. The widened model then showed the same for an object t
 
 ## Fix
 
-After its last commit, a revert reads the reports on every object that has its earlier contents again. It waits up to `--timeout` for an appliance that has never applied those, names any that fails or stays silent, and exits 3.
+After its last commit, a revert reads the reports on every object that has its earlier contents again. It waits up to `--timeout` for them, and exits 3 if one fails, or stays silent and has never applied those contents. One that has applied them may refuse them now, as after a final approval, so it is waited for too while it is online.
 
 ## Test
 
-`scenario.TestARevertSaysWhereTheChangeIsBackOrStillRuns`, `scenario.TestAPipelinesResultsAreTrueOfItsAppliances`
+`scenario.TestARevertWaitsForAnApplianceThatNowRefusesItsEarlierContents`, `scenario.TestARevertSaysWhereTheChangeIsBackOrStillRuns`, `scenario.TestAPipelinesResultsAreTrueOfItsAppliances`
 
 ## Cost
 
-One listing, and one read for each agent, after the commits.
+One listing, and at least one read for each agent, after the commits. A revert lasts until its online appliances have reported.

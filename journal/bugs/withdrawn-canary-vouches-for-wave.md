@@ -17,6 +17,7 @@ An `applied` vouched for its wave whatever had replaced the version. A first run
 ## Fix
 
 Only a head vouches, and only in its wave's first ring. A run stops as `withdrawn` once a later rollout has put any object's earlier contents back. Each run ends by listing its unchanged objects again.
+A later rollout that ends before this one's first commit has taken nothing back, and stops nothing.
 
 ## Test
 

@@ -75,6 +75,8 @@ func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
 		return cli.UsageErrorf("--template and --column go with --list, and --template also with a selector")
 	case o.list.Path != "" && !strings.Contains(o.template, enrolment.NamePlace):
 		return cli.UsageErrorf("--list needs a --template with %s in it, such as '%s%[1]s/config'", enrolment.NamePlace, o.prefix)
+	case o.list.Path != "" && strings.Contains(o.template, "*"):
+		return cli.UsageErrorf("--list needs each object's whole name, so its --template can't have a *")
 	case strings.ContainsAny(strings.ReplaceAll(o.template, enrolment.NamePlace, ""), "{}"):
 		return cli.UsageErrorf("--template %s: only %s is filled in", cli.Quote(o.template), enrolment.NamePlace)
 	case o.create && !o.namesObjects() && o.from == "":

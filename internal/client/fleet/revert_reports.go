@@ -24,13 +24,14 @@ type recovery struct {
 	*putBack
 	report string
 	marker proof.Version
-	// state is Applied if the appliance is rid of the change or will be, Failed if it has rejected the head, and otherwise Silent.
+	// state is Applied if the appliance is rid of the change, and Failed if it has rejected the head. If it has yet to say,
+	// it is Behind if it has applied the earlier contents before, and otherwise Silent.
 	state   State
 	failure string
 }
 
 // checkAppliances names the objects whose appliances may go on running the change. It waits up to the idle time-out for those that
-// have yet to say, since they are not known to run the earlier contents.
+// have yet to say. One that has applied the earlier contents before is waited for only if it is online, and is named only if it fails.
 func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
 	if r.undecided || len(r.putBacks) == 0 {
 		return nil
@@ -50,14 +51,18 @@ func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
 		if err := s.run(ctx, len(doubted), func(ctx context.Context, i int) error { return r.readRecovery(ctx, &doubted[i], s) }); err != nil {
 			return err
 		}
-		doubted = slices.DeleteFunc(doubted, func(a recovery) bool { return a.state == Applied })
-		if r.Runtime.Elapsed() >= end || !slices.ContainsFunc(doubted, func(a recovery) bool { return a.state == Silent }) {
+		doubted, err = r.stillDoubted(ctx, doubted)
+		if err != nil {
+			return err
+		}
+		if r.Runtime.Elapsed() >= end || !slices.ContainsFunc(doubted, func(a recovery) bool { return a.state != Failed }) {
 			break
 		}
 		if !host.Sleep(ctx, r.Runtime, watchPoll) {
 			return context.Cause(ctx)
 		}
 	}
+	doubted = slices.DeleteFunc(doubted, func(a recovery) bool { return a.state == Behind })
 	for _, a := range slices.CompactFunc(doubted, func(a, b recovery) bool { return a.object == b.object }) {
 		r.leftChange = true
 		i, listed := slices.BinarySearchFunc(report.Objects, a.object, func(s Status, name string) int { return strings.Compare(s.Object, name) })
@@ -71,6 +76,21 @@ func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
 	return nil
 }
 
+// stillDoubted leaves out the appliances that are rid of the change, and those that are only Behind, and are not online.
+func (r *revert) stillDoubted(ctx context.Context, doubted []recovery) ([]recovery, error) {
+	var behind []reportOn
+	for _, a := range doubted {
+		if a.state == Behind {
+			behind = append(behind, reportOn{a.report, a.object})
+		}
+	}
+	online := map[reportOn]bool{}
+	err := r.eachContact(ctx, slices.Values(behind), func(agent reportOn, c Contact) { online[agent] = c.Presence == Online })
+	return slices.DeleteFunc(doubted, func(a recovery) bool {
+		return a.state == Applied || a.state == Behind && !online[reportOn{a.report, a.object}]
+	}), err
+}
+
 func (r *revert) readRecovery(ctx context.Context, a *recovery, s *sweep) error {
 	report, err := r.Client.ReadAuthored(ctx, a.report, 0)
 	s.holds(report.Contents)
@@ -78,7 +98,7 @@ func (r *revert) readRecovery(ctx context.Context, a *recovery, s *sweep) error 
 		return fatal(unlessGone(err)) // The appliance stays in doubt.
 	}
 	a.state, a.failure = a.judge(ParseReport(report.Contents, a.object))
-	if a.state == Applied {
+	if a.state == Applied || a.state == Behind {
 		return nil
 	}
 	_, genuine, err := r.readMarker(ctx, reportOn{a.report, a.object}, a.marker, s)
@@ -102,10 +122,14 @@ func (p *putBack) judge(outcomes []Outcome) (_ State, failure string) {
 		return Applied, ""
 	case revert.Status == Failed && (change.Status != "" || LastApplied(outcomes) >= p.change):
 		return Failed, Clip(revert.Error)
-	case revert.Status == Failed, earlier.Status == Applied:
+	case revert.Status == Failed:
 		return Applied, ""
 	case change.Status == "" && earlier.Status != Failed: // It has not had the change, and has nothing against the earlier contents.
 		return Applied, ""
+	case earlier.Status != Applied && LastApplied(outcomes) != p.change-1:
+		return Silent, ""
+	case revert.Status == "":
+		return Behind, ""
 	}
-	return Silent, ""
+	return Applied, "" // The head has passed its checks there, or waits for a technician.
 }

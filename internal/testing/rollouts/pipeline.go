@@ -236,7 +236,9 @@ func (m *pipeline) checkViews(id ledgerlock.ID) {
 func (m *pipeline) shipAndTakeBack(step int) {
 	m.before, m.files = m.heads(), slices.Repeat([]string{fmt.Sprint("good ", step)}, len(Followers))
 	first := m.start(ledgerlock.Rollout{Watch: 10 * time.Second})
-	m.RunFor(settleTime)
+	for first.counts == nil && slices.Equal(m.heads(), m.before) { // A run that has yet to commit simply comes second.
+		m.RunFor(settleTime)
+	}
 	m.before, m.files = m.files, m.before
 	second := m.start(ledgerlock.Rollout{})
 	m.await(second)

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
@@ -24,6 +25,7 @@ type pipelineSite struct {
 	ci, tech *client
 	history  [][]rollouts.Version // This is as far as it has been read.
 	running  []string
+	refused  string // The agents now refuse these contents too, after a while.
 }
 
 func newPipelineSite(t *testing.T) *pipelineSite {
@@ -57,7 +59,8 @@ func (s *pipelineSite) startPickyAgent(object int, report string) {
 				return
 			}
 			o := fleet.Outcome{Status: fleet.Applied, Version: value.Head().Version, Hash: value.Head().Hash, ID: value.Verdict.ID, NamesWatches: true}
-			if rollouts.Rejects(string(value.Contents)) {
+			refuses := string(value.Contents) == s.refused && host.Sleep(ctx, p, time.Second)
+			if refuses || rollouts.Rejects(string(value.Contents)) {
 				o.Status, o.RolledBack, o.BackTo = fleet.Failed, true, good
 			} else {
 				good, s.running[object] = o.Version, string(value.Contents)
@@ -313,4 +316,12 @@ func TestARevertSaysWhereTheChangeIsBackOrStillRuns(t *testing.T) {
 	reverts(back, s.newID(), "reverted:false")
 	reverts(s.plan.ID, back, "moved:true")
 	must.Equal(t, s.phaseOf(s.plan.ID), fleet.PhaseAborted)
+}
+
+func TestARevertWaitsForAnApplianceThatNowRefusesItsEarlierContents(t *testing.T) {
+	s := newPipelineSite(t)
+	s.plan.Match = configOf(0)
+	s.finish(s.startRun(s.ci))
+	s.refused = "first"
+	must.Equal(t, len(must.Get(s.Revert(s.plan.ID, s.newID())).Unrecovered), 1)
 }
