@@ -10,12 +10,10 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // Whatever changes access is a change in the cluster's access log. So recording it is copying that log's new changes,
@@ -36,8 +34,7 @@ type Keeper struct {
 
 // Connect returns a Keeper with connections of its own, which the caller closes with Pool.Close.
 func Connect(admin *profile.Profile, timeout time.Duration) *Keeper {
-	pool := link.New(host.Real, transport.ClientTLS(admin.Credentials), admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
-	return &Keeper{Admin: admin, Pool: pool, Timeout: timeout}
+	return &Keeper{Admin: admin, Pool: setup.Connect(admin), Timeout: timeout}
 }
 
 func (k *Keeper) progress() {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
-	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -63,7 +62,6 @@ func (r *CARotation) takeCensus(ctx context.Context, pool *link.Pool, o RotateOp
 // Record brings the admins' record up to date, under the admin's present CA.
 func (r *CARotation) Record(ctx context.Context) error {
 	k := adminrecord.Connect(r.Admin, adminrecord.DefaultTimeout)
-	setup.UseSavedNodes(k.Pool, r.Admin)
 	defer k.Pool.Close()
 	k.Progress = r.Progress
 	return k.Sync(ctx)
