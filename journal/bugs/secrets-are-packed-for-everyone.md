@@ -17,7 +17,7 @@ Each guard knew one shape of its case. A key was one regular expression, and a c
 
 ## Fix
 
-A umask closes everything alike, so packing refuses any file that fewer users can reach than can read something else in the source. The top directory's mode does not count against its files, since an agent doesn't install it, and temporary directories are closed.
+A umask closes everything alike, so packing refuses any file that fewer users can reach than can read something else in the source. At first the top directory's mode did not count, since temporary directories are closed. A second test showed such files installed in an open directory, so it counts unless the modes file has the line `0755 /`.
 A rule that is unsupported, or would not be read, is an error. Keys are still known by their formats, which is a list, so a secret with no known form needs its line.
 
 ## Test

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/base64"
 	"fmt"
 	"io/fs"
 	"os"
@@ -187,6 +188,8 @@ func TestEveryKindOfPrivateKeyNeedsAMode(t *testing.T) {
 		"\xff\xfe" + strings.Join(strings.Split(armored("RSA PRIVATE KEY"), ""), "\x00") + "\x00",
 		"PuTTY-User-Key-File-3: ssh-ed25519\r\n", "AGE-SECRET-KEY-1QQQQ", "[Interface]\nPrivateKey = " + strings.Repeat("A", 43) + "=\n",
 		"Private-key-format: v1.3\n", "untrusted comment: minisign encrypted secret key\n", `{"kty": "OKP", "d": "AAAA"}`, "    client-key-data: LS0t\n",
+		"tls.key: " + base64.StdEncoding.EncodeToString([]byte(armored("EC PRIVATE KEY")[12:])), "private-key=" + strings.Repeat("A", 43) + "=",
+		"\x30\x0e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x71\x04\x02ab", // This is PKCS #8 for Ed448, which Go lacks.
 		string(must.Get(x509.MarshalPKCS8PrivateKey(key))), "\x30\x82\x01\x00" + "\x06\x0b\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01\x02",
 	} {
 		_, err := Pack(tree(t, 0o022, map[string]string{"k": text}))
@@ -194,6 +197,7 @@ func TestEveryKindOfPrivateKeyNeedsAMode(t *testing.T) {
 	}
 	for _, text := range []string{
 		armored("CERTIFICATE"), armored("RSA PUBLIC KEY"), armored("PGP PUBLIC KEY BLOCK"), "PrivateKey = /etc/key\n", `{"kty": "OKP", "x": "AAAA"}`,
+		"# --- BEGIN ssh key settings ---", "ca.crt: " + base64.StdEncoding.EncodeToString([]byte(armored("CERTIFICATE")[12:])),
 		"# put the PRIVATE KEY in tls/\n", string(must.Get(x509.MarshalPKIXPublicKey(key.Public()))),
 	} {
 		must.Get(Pack(tree(t, 0o022, map[string]string{"k": text})))
@@ -218,11 +222,14 @@ func TestWhatIsClosedByAnythingButAUmaskNeedsAMode(t *testing.T) {
 		}
 		_, err := Pack(dir)
 		must.Fail(t, err, `"tls/deep/k" is closed to other users`)
-		must.Do(os.WriteFile(filepath.Join(dir, ModesFile), []byte("secret k"), 0o600))
+		must.Do(os.WriteFile(filepath.Join(dir, ModesFile), []byte("secret k\n0755 /"), 0o600))
 		must.Get(Pack(dir))
 	}
 	dir := tree(t, 0o022, map[string]string{"main": "", "sub/a": ""})
-	must.Do(os.Chmod(dir, 0o700)) // This is a checkout in a temporary directory.
+	must.Do(os.Chmod(dir, 0o700))
+	_, err := Pack(dir)
+	must.Fail(t, err, "the directory is closed")
+	must.Do(os.WriteFile(filepath.Join(dir, ModesFile), []byte("0755  /\r\n"), 0o600))
 	must.Get(Pack(dir))
 }
 

@@ -20,6 +20,9 @@ import (
 // ModesFile has lines of a mode, or "secret" for 0600, and a pattern. The last line that fits a file counts. It is not packed.
 const ModesFile = ".ledgerlock-modes"
 
+// openTop is the line which says that a closed top directory, such as a temporary one, makes no file secret.
+const openTop = "0755 /"
+
 type modeRule struct {
 	line    int
 	mode    fs.FileMode
@@ -39,6 +42,10 @@ func (p *packer) readModes() error {
 	data, err := os.ReadFile(p.at(ModesFile))
 	for i, line := range strings.Split(string(profile.Text(data)), "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		if strings.Join(strings.Fields(line), " ") == openTop {
+			p.topIsOpen = true
 			continue
 		}
 		word := strings.Fields(line)[0]

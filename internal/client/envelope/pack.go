@@ -26,7 +26,7 @@ func isLitter(name string) bool {
 
 // Pack returns the bundle of a directory's files.
 func Pack(dir string) ([]byte, error) {
-	p := packer{dir: dir, spellings: map[string]string{}}
+	p := packer{dir: dir, spellings: map[string]string{}, top: everyone}
 	err := cmp.Or(p.readModes(), p.checkAbove())
 	if err == nil {
 		err = p.add("", everyone)
@@ -56,6 +56,8 @@ type packer struct {
 	size      int64
 	spellings map[string]string // This has each path so far, by its lower case.
 	unruled   []unruledFile
+	top       readers // These can enter the top directory.
+	topIsOpen bool    // The ModesFile says that its mode keeps no secret.
 	allowed   readers // The umask has let these read something.
 }
 
@@ -78,8 +80,11 @@ func (p *packer) add(dir string, through readers) error {
 	if err != nil {
 		return err
 	}
-	if dir != "" { // An agent leaves the top directory's mode as it is.
+	switch {
+	case dir != "":
 		through &= own
+	case !p.topIsOpen:
+		p.top = own
 	}
 	for _, entry := range entries {
 		name := dir + entry.Name()
@@ -181,7 +186,7 @@ func Unpack(files []File, dir string) error {
 		_, err = file.Write(f.Data)
 		return errors.Join(err, file.Chmod(f.Mode), file.Close())
 	}
-	var modes []byte
+	modes := []byte(openTop + "\n")
 	for _, f := range files {
 		if f.Mode != plainMode || holdsPrivateKey(f.Data) {
 			modes = fmt.Appendf(modes, "%04o %s\n", uint32(f.Mode), literal(f.Path))
@@ -189,9 +194,6 @@ func Unpack(files []File, dir string) error {
 		if err := write(f); err != nil {
 			return err
 		}
-	}
-	if modes == nil {
-		return nil
 	}
 	return write(File{ModesFile, plainMode, modes})
 }

@@ -2,7 +2,8 @@ package envelope
 
 import (
 	"bytes"
-	"crypto/x509"
+	"encoding/asn1"
+	"encoding/base64"
 	"fmt"
 	"io/fs"
 	"regexp"
@@ -61,11 +62,18 @@ func (p *packer) checkReaders() error {
 			return errNeedsMode(f.name, "is closed to other users, or its directory is, which git would not keep")
 		}
 	}
+	if len(p.unruled) > 0 && (p.allowed|named)&^p.top != 0 {
+		return fmt.Errorf("the directory is closed to other users, and %q would be open to them. If no file is secret, run chmod 755 on it, or put the line %q in %s. "+
+			"Otherwise give the files their modes there, with a line such as \"secret *\"", p.unruled[0].name, openTop, ModesFile)
+	}
 	return nil
 }
 
 // keyArmor fits the first line of a key in PEM, and in the formats that imitate it. Only public keys say that they are.
-var keyArmor = regexp.MustCompile(`BEGIN (?:-?[ -,.-~])*(?i:KEY|SECRET)(?:-?[ -,.-~])*---`)
+var keyArmor = regexp.MustCompile(`BEGIN (?:-?[ -,.-~])*(?:(?:KEY|SECRET)(?:-?[ -,.-~])*| key(?: V1)?) ?---`)
+
+// encodedArmor fits PEM in base64, as Kubernetes keeps it.
+var encodedArmor = regexp.MustCompile(`LS0tLS1CRUdJTi[\w+/]+`)
 
 // keySigns fit the other formats of private keys. Each begins with a literal, which keeps the search quick.
 var keySigns = []*regexp.Regexp{
@@ -73,6 +81,8 @@ var keySigns = []*regexp.Regexp{
 	regexp.MustCompile(`SSH PRIVATE KEY FILE FORMAT`),
 	regexp.MustCompile(`AGE-SECRET-KEY-\w`),
 	regexp.MustCompile(`Pr(?:ivate|eshared)Key\s*=\s*[\w+/]{43}=`), // WireGuard
+	regexp.MustCompile(`private-key=[\w+/]{43}=`),                  // NetworkManager
+	regexp.MustCompile(`algorithm hmac-\w+;\s*secret "`),           // TSIG
 	regexp.MustCompile(`Private-key-format: v`),                    // DNSSEC
 	regexp.MustCompile(`untrusted comment: .*secret key`),          // minisign and signify
 	regexp.MustCompile(`== ed25519v1-secret`),                      // Tor
@@ -93,15 +103,23 @@ func holdsPrivateKey(data []byte) bool {
 		return true
 	}
 	text := profile.Text(data)
+	for _, encoded := range encodedArmor.FindAll(text, -1) {
+		decoded, _ := base64.StdEncoding.DecodeString(string(encoded[:len(encoded)/4*4])) // It gives what comes before any error.
+		text = append(append(text, '\n'), decoded...)
+	}
 	isPrivate := func(armor []byte) bool {
 		return !bytes.Contains(armor, []byte("PUBLIC")) || bytes.Contains(armor, []byte("PRIVATE"))
 	}
 	return slices.ContainsFunc(keyArmor.FindAll(text, -1), isPrivate) || slices.ContainsFunc(keySigns, func(sign *regexp.Regexp) bool { return sign.Match(text) })
 }
 
+// isDERKey goes by the shape of the first two fields, so that it needs to know no algorithm.
 func isDERKey(data []byte) bool {
-	_, notPKCS8 := x509.ParsePKCS8PrivateKey(data)
-	_, notRSA := x509.ParsePKCS1PrivateKey(data)
-	_, notEC := x509.ParseECPrivateKey(data)
-	return notPKCS8 == nil || notRSA == nil || notEC == nil
+	var fields []asn1.RawValue
+	if _, err := asn1.Unmarshal(data, &fields); err != nil || len(fields) < 2 {
+		return false
+	}
+	hasVersion := fields[0].Tag == asn1.TagInteger && len(fields[0].Bytes) == 1 && fields[0].Bytes[0] <= 1 // PKCS #1, PKCS #8 and SEC 1
+	isEncrypted := len(fields) == 2 && fields[0].Tag == asn1.TagSequence && fields[1].Tag == asn1.TagOctetString
+	return hasVersion || isEncrypted
 }
