@@ -16,7 +16,7 @@ A restore claims the record before its cluster starts, and its claim stores the 
 | Take the claim's floor, and its word that access was proven | A first restore from an old backup has no such proof, although the anchors that it retired could have proved a better source. |
 | **Record the three kinds' lengths, and what the anchors have shown** | Chosen. |
 
-So the next restore decides from the state before the claim, and from the old anchors' testimony, just as if those still answered. The checker compares every plan after an unstarted restore with the plan that would have been made without it, for all histories of two events.
+So the next restore decides from the state before the claim, and from the old anchors' testimony, just as if those still answered. The checker compares every plan after an unstarted restore with the plan that would have been made without it, for all histories of two events. A run with three found one more choice among the changes that we had counted as found: the key that is ended for a token of a log that has parted.
 
 ## What a restore can't know
 

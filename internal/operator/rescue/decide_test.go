@@ -524,6 +524,11 @@ func TestARestoreGoesOnUnderTheLastRootKeyOrRefuses(t *testing.T) {
 	must.Equal(t, choose("asked", "key", "later"), "key 1")
 }
 
+// A longer search has found this. The first source's log has parted from the record's, so its restore can't carry the token over.
+func TestAKeyThatOnlyAnUnstartedRestoreHasEndedForAnotherLogsTokenStays(t *testing.T) {
+	must.Equal(t, newWorld().join().restore(0).resume(true).change().checkAgain(1, 0, allEvidence), "")
+}
+
 func TestARestoreAsksForTheRootKeyIfTwoLogsThatHavePartedEachNameOne(t *testing.T) {
 	w := newWorld().then("")
 	w.logUnrecorded(&pb.AccessChange{RootKey: "unrecorded"})

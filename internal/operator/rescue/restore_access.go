@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -41,6 +42,8 @@ type Access struct {
 	hashes   []uint64           // These are the short hashes of the changes.
 	complete bool               // The log goes on from the backup's, with no gap.
 	others   []*pb.AccessChange // These are yet to be appended: an older cluster's register, and entries from outside the log.
+	// mayBeReplaced follow those. They end the keys that a token from outside the log may have replaced.
+	mayBeReplaced []*pb.AccessChange
 }
 
 // AccessLogOf returns as much of a source's access log as is sound. The source must have been verified.
@@ -88,10 +91,9 @@ func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table, f
 	for e := range unlogged.Entries("", "") {
 		outside.Add(e)
 	}
-	for change := range register.Batches(table.Snapshot().Lacking(outside.WithoutJoins().Entries("", "")), register.MaxChange) {
-		table.Apply(change)
-		a.others = append(a.others, change)
-	}
+	portable := outside.WithoutJoins()
+	a.others = append(a.others, applyLacking(table, certainOf(portable, outside))...)
+	a.mayBeReplaced = applyLacking(table, portable.Entries("", ""))
 	for _, labels := range register.LostLabels(parted, own[common:]) {
 		a.others = append(a.others, &pb.AccessChange{Labels: labels})
 	}
@@ -106,6 +108,27 @@ func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table, f
 	}
 	a.Table = table
 	return a, nil
+}
+
+// applyLacking gives a table those of some entries that it lacks, and returns the changes.
+func applyLacking(table *register.Table, entries iter.Seq[register.Entry]) (changes []*pb.AccessChange) {
+	for change := range register.Batches(table.Snapshot().Lacking(entries), register.MaxChange) {
+		table.Apply(change)
+		changes = append(changes, change)
+	}
+	return changes
+}
+
+// certainOf yields the entries that WithoutJoins has made of a table, without the revocations that a token only may have made.
+func certainOf(portable, whole *register.Table) iter.Seq[register.Entry] {
+	return func(yield func(register.Entry) bool) {
+		for e := range portable.Entries("", "") {
+			e.Revoked = whole.Lookup(e.Name).Revoked
+			if (e.Issued() || e.Revoked != 0) && !yield(e) {
+				return
+			}
+		}
+	}
 }
 
 // takeSettings applies a change that followed the backup.
@@ -198,9 +221,9 @@ func (a *Access) KeepRetirement(issuer *pki.Issuer, records []*pb.Record) {
 // Replacements returns the changes that end the old keys of the names which a lost join may have replaced.
 func (a *Access) Replacements() []*pb.AccessChange {
 	if a.Proven {
-		return nil
+		return a.mayBeReplaced
 	}
-	return a.Table.EndReplaced()
+	return slices.Concat(a.mayBeReplaced, a.Table.EndReplaced())
 }
 
 // NeedsConfirmation reports whether the restored cluster will wait for its admin. One that was itself still waiting does.
