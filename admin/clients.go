@@ -44,9 +44,9 @@ func holderOf(e register.Entry) Holder {
 		h.Expires = time.Time{}
 	}
 	if e.Revoked != 0 {
-		h.RevokedAt, h.MaybeRevoked = time.Unix(int64(e.Revoked), 0).UTC(), e.Role == "" && e.Unsure
-		h.Revoked = e.Revoked > e.Enrolled && !h.MaybeRevoked
+		h.RevokedAt = time.Unix(int64(e.Revoked), 0).UTC()
 	}
+	h.Revoked, h.MaybeRevoked = e.State() == register.Revoked, e.State() == register.MaybeRevoked
 	return h
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -89,23 +90,33 @@ func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 }
 
 // revokeInLog gives each revocation its number here, so a copy of the request that arrives late ends no later certificate.
+// A key that replaces the name's meanwhile may get as high a number. So this returns only once it has seen each name revoked.
 func (c *Client) revokeInLog(ctx context.Context, names []string) error {
 	known, err := c.pool.LookUp(ctx, names)
 	if err != nil {
 		return err
 	}
-	now := c.pool.Clock().Unix()
-	_, err = c.pool.Record(ctx, func(yield func(register.Entry) bool) {
-		for _, name := range names {
-			if !yield(known.Lookup(name).Revoking(now)) {
-				return
+	for changed := false; len(names) > 0; changed = true {
+		now := c.pool.Clock().Unix()
+		state, err := c.pool.Record(ctx, func(yield func(register.Entry) bool) {
+			for _, name := range names {
+				if !yield(known.Lookup(name).Revoking(now)) {
+					return
+				}
 			}
+		})
+		if !changed && state == nil && link.IsRefusal(err) {
+			return err
 		}
-	})
-	if err != nil && ctx.Err() != nil {
-		return fmt.Errorf("%w: %w", ErrMayBeRevoked, err)
+		if err == nil {
+			known, err = c.pool.LookUp(ctx, names)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrMayBeRevoked, err)
+		}
+		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return known.Lookup(name).State() == register.Revoked })
 	}
-	return err
+	return nil
 }
 
 // awaitRevocations waits until every shard turns back a request that was not checked against a map's revocations,

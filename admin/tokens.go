@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,8 +26,12 @@ type TokenTerms struct {
 	// Names, if there are any, are the only ones that may join.
 	Names []string
 	// Replace needs one such name, which is a client's. The token's use then ends all of that name's earlier keys, and so does
-	// a restore that can't rule out such a use. Without prefixes, the name keeps its own. Revoking the name revokes the token.
+	// a restore that can't rule out such a use. Without prefixes, the name keeps those that it has by then.
+	// Revoking or readmitting the name revokes the token.
 	Replace bool
+	// OldKeys go with Replace, and are some public keys of that name, which the token then refuses. The cluster knows the others:
+	// all but those that were enrolled before the upgrade to release 0.7 was finished.
+	OldKeys []crypto.PublicKey
 	// Labels are given to each name that joins, but for those whose keys it has already. They don't go with Replace.
 	Labels map[string]string
 	// Uses is how many names may join. The default is the number of Names, or else 1.
@@ -89,25 +94,28 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if err := limit(token, names, terms); err != nil {
 		return "", Token{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
 	}
+	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	if err != nil {
+		return "", Token{}, err
+	}
 	keepsRights := terms.Replace && len(terms.Read)+len(terms.Write)+len(terms.Follow) == 0
 	if terms.Replace {
-		if err := c.aimAtOldKeys(ctx, token, keepsRights); err != nil {
+		if err := c.aimAtOldKeys(ctx, token, terms.OldKeys, keepsRights); err != nil {
 			return "", Token{}, err
 		}
 	}
 	if err := register.CheckToken(token); err != nil {
 		return "", Token{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
 	}
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
-	if err != nil {
-		return "", Token{}, err
+	if m.LevelInUse() < pb.Level5 {
+		token.KeepsRightsOf, token.OldKeys = nil, nil
 	}
 	made.Disowned, made.Replaces = m.ToDisown(), token.Replaces
 	if err := c.date(ctx, m, token, cmp.Or(terms.ExpiresIn, day)); err != nil {
 		return "", Token{}, err
 	}
 	_, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix && !keepsRights})
-	if errors.Is(err, link.ErrInvalid) || errors.Is(err, link.ErrDenied) {
+	if link.IsRefusal(err) {
 		return "", Token{}, err
 	}
 	if err == nil && token.Listed > 0 {
@@ -157,25 +165,27 @@ func limit(token *pb.Token, names []string, terms TokenTerms) error {
 }
 
 // aimAtOldKeys gives a token the number of the revocation that ends its name's keys, and perhaps that name's rights.
-func (c *Client) aimAtOldKeys(ctx context.Context, token *pb.Token, keepsRights bool) error {
+func (c *Client) aimAtOldKeys(ctx context.Context, token *pb.Token, oldKeys []crypto.PublicKey, keepsRights bool) error {
 	known, err := c.pool.LookUp(ctx, []string{token.Name})
 	if err != nil {
 		return err
 	}
 	e := known.Lookup(token.Name)
 	token.Replaces = max(e.Revoking(c.pool.Clock().Unix()).Revoked, e.Enrolled+1)
+	for _, public := range oldKeys {
+		hash := pki.HashKey(public)
+		token.OldKeys = append(token.OldKeys, hash[:]...)
+	}
 	switch err := known.CheckReplaceable(token.Name, token.Replaces); {
 	case token.Name == pki.FirstAdminName:
 		return fmt.Errorf("%w: %q is the first admin, and a token replaces only a client", link.ErrInvalid, token.Name)
 	case err != nil:
 		return fmt.Errorf("%w: %w", link.ErrInvalid, err)
 	case !keepsRights:
-	case e.Role == "":
-		return fmt.Errorf("%w: the register has no rights for %q, so give the token its prefixes", link.ErrInvalid, token.Name)
-	case e.Rollouts:
-		return fmt.Errorf("%w: %q may plan rollouts, which no token allows: give the token its prefixes, if it can do without that", link.ErrInvalid, token.Name)
+	case e.CheckInheritance() != nil:
+		return fmt.Errorf("%w: %w", link.ErrInvalid, e.CheckInheritance())
 	default:
-		token.Rights = register.TemplateOf(e.Identity)
+		token.Rights, token.KeepsRightsOf = register.TemplateOf(e.Inheritance()), new(e.Enrolled)
 	}
 	return nil
 }

@@ -74,6 +74,8 @@ type actingAppliance struct {
 	// token is nil if it was enrolled. JoinedUnder is the CA of that token.
 	token       *joinToken
 	joinedUnder int
+	// spare is a token that replaces it, and has been neither used nor ended.
+	spare *joinToken
 	// given is how many further prefixes its name has.
 	given        int
 	off, revoked bool
@@ -115,7 +117,11 @@ func (f *actingFleet) step() {
 		}},
 		{"renew the copies", len(must(os.ReadDir(f.copies))) > 0, func() { f.renew(f.copies) }},
 		{"renew in place", runs && a.token == nil, func() { f.renew(a.profile); a.ca = f.ca }},
-		{"revoke", !a.revoked && f.random.IntN(4) == 0, func() { f.first.run(ok, "revoke", a.name); a.revoked = true }},
+		{"revoke", !a.revoked && f.random.IntN(2) == 0, func() { f.revoke(a) }},
+		{"post a spare", a.spare == nil, func() { a.spare = new(f.first.makesReplacingToken(a.name)) }},
+		{"replace", a.spare != nil, func() { f.replace(a) }},
+		{"revoke during its replacement", a.spare != nil, func() { f.revokeDuringReplacement(a) }},
+		{"readmit", a.revoked && strings.HasPrefix(a.name, "enrolled-"), func() { f.readmit(a) }},
 		{"replace the issuer", true, func() { f.first.run(ok, "issuer", "replace") }},
 		{"rotate", !f.rotating, f.rotate},
 		{"retire too early", f.rotating && awaited, func() { f.first.failsWith("unconfirmed", "keys", "ca", "retire") }},
@@ -140,14 +146,67 @@ func (f *actingFleet) add() {
 	f.appliances = append(f.appliances, a)
 }
 
+func (f *actingFleet) revoke(a *actingAppliance) {
+	f.first.run(ok, "revoke", a.name)
+	a.revoked = true
+	f.checkSpareHasEnded(a)
+}
+
+func (f *actingFleet) checkSpareHasEnded(a *actingAppliance) {
+	if a.spare != nil {
+		_, join := a.spare.tries(a.name, "--address", f.AdminProfile().Addresses[0])
+		join.exits(failed).says("revoked")
+		a.spare = nil
+	}
+}
+
+// replace gives a name a new appliance, which has all the name's rights, however old its token is.
+func (f *actingFleet) replace(a *actingAppliance) {
+	old := a.shell
+	f.install(a, a.spare.joins(a.name, "--address", f.AdminProfile().Addresses[0]), a.spare)
+	a.spare = nil
+	old.with("x").run(failed, "commit", a.prefix(0)+"x", "-")
+}
+
+// revokeDuringReplacement leaves the name with no key, whichever of the two comes first.
+func (f *actingFleet) revokeDuringReplacement(a *actingAppliance) {
+	spare, join := a.spare.tries(a.name, "--address", f.AdminProfile().Addresses[0])
+	f.first.run(ok, "revoke", a.name)
+	if join.code() == ok {
+		a.shell = spare
+	}
+	a.revoked = true
+	f.checkSpareHasEnded(a)
+}
+
+// readmit lets a name back in with its first prefixes alone.
+func (f *actingFleet) readmit(a *actingAppliance) {
+	a.given, a.token = 0, nil
+	f.install(a, newShell(f.t, file(f.t, read(f.enroll(a, a.name, "--readmit")))), nil)
+	f.checkSpareHasEnded(a)
+}
+
+// install puts a new appliance in the place of a name's old one. Its token is nil if it was enrolled.
+func (f *actingFleet) install(a *actingAppliance, fresh shell, token *joinToken) {
+	a.shell, a.token, a.joinedUnder = fresh, token, f.ca
+	a.actingDisk, a.snapshot = actingDisk{ca: f.ca, prefixes: a.given}, nil
+	a.off, a.revoked = false, false
+	a.run(ok, "acknowledge")
+	// The admin's copies of the old profiles are of no more use.
+	check(f.t, os.RemoveAll(filepath.Join(f.copies, "wider-"+a.name+".toml")))
+	if token != nil {
+		check(f.t, os.RemoveAll(filepath.Join(f.copies, a.name+".toml")))
+	}
+}
+
 // enroll writes a profile with all of a name's prefixes among the admin's copies, and returns its path.
-func (f *actingFleet) enroll(a *actingAppliance, file string) string {
+func (f *actingFleet) enroll(a *actingAppliance, file string, flags ...string) string {
 	path := filepath.Join(f.copies, file+".toml")
 	line := []string{"enroll", a.name, "--out", path, "--read", "fleet/shared/", "--valid-for", "90d", fmt.Sprint("--joined=", a.token != nil)}
 	for i := range a.given + 1 {
 		line = append(line, "--write", a.prefix(i))
 	}
-	f.first.run(ok, line...)
+	f.first.run(ok, append(line, flags...)...)
 	return path
 }
 
@@ -172,6 +231,9 @@ func (a *actingAppliance) goBack(to *actingDisk) {
 func (f *actingFleet) rotate() {
 	f.first.run(ok, "keys", "ca", "rotate")
 	f.ca, f.rotating, f.token = f.ca+1, true, f.first.makesToken("--uses", "99")
+	for _, a := range f.appliances {
+		a.spare = nil // Tokens end with their CA.
+	}
 	if len(must(os.ReadDir(f.copies))) > 0 {
 		f.renew(f.copies)
 	}
@@ -212,7 +274,12 @@ func (f *actingFleet) restore() {
 		if !a.off && !a.revoked {
 			f.renewSelf(a)
 		}
+		if a.spare != nil { // Otherwise the restore would end the key in use.
+			f.first.run(ok, "token", "revoke", a.spare.ID)
+			f.checkSpareHasEnded(a)
+		}
 	}
+	f.first.run(ok, "clients") // This records the last joins.
 	f.each(f.Machines(), f.Kill)
 	f.cluster = f.first.restored("--from", f.backup, "--root-keys", f.Path(f.Nodes()[0]+"/root-keys"), "--nodes", "1")
 	f.first = f.admin()
@@ -253,7 +320,7 @@ func (f *actingFleet) checkAll() {
 	}
 	for _, a := range f.appliances {
 		h := listed[a.name]
-		if h.Revoked != a.revoked || h.Lapses || len(h.Write) != a.given+1 || a.token != nil && (h.Token != a.token.ID || !h.Renews) {
+		if h.Revoked != a.revoked || h.Lapses || len(h.Write) != a.given+1 || a.token != nil && !a.revoked && (h.Token != a.token.ID || !h.Renews) {
 			f.t.Fatalf("clients says %+v of %s", h, a.name)
 		}
 	}

@@ -30,6 +30,7 @@ Give that to pipelines and people, and never to an appliance.
 With --role admin the holder may do all but issue certificates. With --role operator it may see the cluster, the fleet
 and its rollouts, and abort those, but read no contents. With --role archiver it may only keep an archive. Each can be revoked.
 
+If it fails once the register may have the change, it exits 4: repeat it.
 To narrow a name's rights, revoke it, and then enroll it with --readmit.
 
 With --request the private key stays on the client's machine. See: ledgerlock request --help`,

@@ -75,7 +75,7 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 			}
 			admitted, err := admittedBy(c, names, roles)
 			if err != nil {
-				return fmt.Errorf("the revocation is in force and recorded, but cannot tell who has joined by the admin's tokens: %w", err)
+				return cli.CodeUnknown.Errorf("the revocation is in force and recorded, but cannot tell who has joined by the admin's tokens: %w", err)
 			}
 			for _, token := range slices.Sorted(maps.Keys(admitted)) {
 				text += fmt.Sprintf("\nThe admin's token %s is revoked too, but has admitted %s, which stay. Check them with: %s",
@@ -97,7 +97,9 @@ func revoke(c *cli.Invocation, names []string, roles map[string]string, namesake
 		if err == nil { // The other names must not wait for the record.
 			err = c.UnrecordedAdmin().RevokeNamesakes(c.Ctx, some...)
 		}
-		if err != nil {
+		if err != nil && done > 0 {
+			return nil, cli.CodeUnknown.Errorf("%w (%d of %d are known to be in force)", err, done, len(names))
+		} else if err != nil {
 			return nil, fmt.Errorf("%w (%d of %d are known to be in force)", err, done, len(names))
 		}
 		for _, h := range holders {

@@ -2,6 +2,7 @@ package identitycmd
 
 import (
 	"cmp"
+	"crypto"
 	"fmt"
 	"slices"
 	"strings"
@@ -97,6 +98,12 @@ func createToken(c *cli.Invocation, terms admin.TokenTerms) error {
 	before, err := c.Admin().Issuer(c.Ctx)
 	if err != nil {
 		return err
+	}
+	if terms.Replace {
+		err = enrolment.Notes{Admin: p}.EachKey(terms.Names, func(public crypto.PublicKey, _ pki.Identity) { terms.OldKeys = append(terms.OldKeys, public) })
+		if err != nil {
+			return err
+		}
 	}
 	secret, token, err := c.Admin().CreateToken(c.Ctx, terms)
 	if err != nil {

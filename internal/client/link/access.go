@@ -66,7 +66,8 @@ func (p *Pool) Entries(ctx context.Context, prefix string, onlyRevoked bool) ite
 	}
 }
 
-// Record adds entries to the access log, and returns its state after them, or nil if there were none. After an error it may have added some.
+// Record adds entries to the access log, and returns its state after them, or nil if there were none.
+// After an error it may have added some, and the state is that after the last ones that are known to be added.
 func (p *Pool) Record(ctx context.Context, entries iter.Seq[register.Entry]) (*pb.AccessState, error) {
 	return p.RecordNew(ctx, entries, false)
 }
@@ -76,12 +77,15 @@ func (p *Pool) RecordNew(ctx context.Context, entries iter.Seq[register.Entry], 
 	for batch := range register.Batches(entries, register.MaxChange) {
 		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: batch}, KeepApart: keepApart})
 		if err != nil {
-			return nil, err
+			return state, err
 		}
 		state = reply.State
 	}
 	return state, nil
 }
+
+// IsRefusal reports whether a call on the register has been turned down. After any other error, its change may have been made.
+func IsRefusal(err error) bool { return errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) }
 
 // Report adds to the admin log something that the caller has done outside the control group. Equal acts are listed once.
 func (p *Pool) Report(ctx context.Context, act *pb.Act) error {

@@ -90,7 +90,7 @@ func (c *clientCensus) list(now time.Time) (l clientList) {
 	for e := range c.table.Entries("", "") {
 		keys, current := c.keysOf(e, joined[e.Name])
 		l.keys = append(l.keys, keys...)
-		lacks := func(k claim) bool { return k.terms.Enrolled >= e.Revoked && !slices.Contains(keys, k.key) }
+		lacks := func(k claim) bool { return !e.Revokes(k.terms.Enrolled) && !slices.Contains(keys, k.key) }
 		switch {
 		case !isServed(e, now), current && !slices.ContainsFunc(c.recorded[e.Name], lacks):
 		case lastOneEnded && !c.enrolledSince[e.Name] && len(keys)+len(c.recorded[e.Name]) == 0:
@@ -104,7 +104,7 @@ func (c *clientCensus) list(now time.Time) (l clientList) {
 
 // isServed reports whether a name is a client's that has neither been revoked nor expired.
 func isServed(e register.Entry, now time.Time) bool {
-	return e.Role == pki.Client && e.Revoked <= e.Enrolled && (e.Renews || e.Expires.After(now)) || e.Role == "" && e.Connected && (e.Revoked == 0 || e.Unsure)
+	return e.State() != register.Revoked && (e.Role == pki.Client && (e.Renews || e.Expires.After(now)) || e.Role == "" && e.Connected)
 }
 
 // keysOf returns a name's keys for which the admin vouches, given those that have joined with its tokens. It reports whether they account
@@ -118,7 +118,7 @@ func (c *clientCensus) keysOf(e register.Entry, joined []enrolment.Issued) (keys
 			continue
 		}
 		keys = append(keys, issued.Key)
-		current = current || !known || e.Role == "" || id.Enrolled >= e.Revoked && (id.Covers(e.Identity) || hasJoined && c.vouchesFor(e.Identity, true))
+		current = current || !known || e.Role == "" || !e.Revokes(id.Enrolled) && (id.Covers(e.Identity) || hasJoined && c.vouchesFor(e.Identity, true))
 		if !known || id.NoRenewal {
 			continue
 		}
@@ -146,11 +146,17 @@ func (c *clientCensus) keysOf(e register.Entry, joined []enrolment.Issued) (keys
 
 // vouchesFor reports whether the admin has given a name some rights.
 func (c *clientCensus) vouchesFor(id pki.Identity, hasJoined bool) bool {
-	if hasJoined && slices.ContainsFunc(c.joinedWith[id.Name], func(token *pb.Token) bool { return register.Joining(token, id.Name).Covers(id) }) {
+	certificates := slices.Concat(c.own[id.Name], c.others[id.Name])
+	gives := func(token *pb.Token) bool {
+		replaced := id // A token may have passed on the rights that the admin gave the replaced appliance after it was made.
+		replaced.Enrolled = token.GetKeepsRightsOf()
+		return register.Joining(token, id.Name).Covers(id) || token.KeepsRightsOf != nil && token.Replaces == id.Enrolled && covers(certificates, replaced, false)
+	}
+	if hasJoined && slices.ContainsFunc(c.joinedWith[id.Name], gives) {
 		return true
 	}
 	// Release 0.4 noted no rights. Its note of a joined name says that the admin has given that appliance more.
-	return covers(slices.Concat(c.own[id.Name], c.others[id.Name]), id, hasJoined)
+	return covers(certificates, id, hasJoined)
 }
 
 // covers reports whether any of some certificates has an identity's rights, and its revocation number.

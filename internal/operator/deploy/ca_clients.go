@@ -123,7 +123,7 @@ func (r *CARotation) ListMoreClients(ctx context.Context, o RotateOptions) (shut
 	for _, e := range l.unlisted {
 		if slices.ContainsFunc(census.recorded[e.Name], func(k claim) bool {
 			listed, _ := census.table.FormerClient(ca, k.key)
-			return !listed && k.terms.Enrolled >= e.Revoked
+			return !listed && !e.Revokes(k.terms.Enrolled)
 		}) {
 			shutOut = append(shutOut, e.Name)
 		}

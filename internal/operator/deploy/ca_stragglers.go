@@ -42,7 +42,8 @@ func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progre
 		return found, err
 	}
 	found.Joined = slices.DeleteFunc(slices.Sorted(maps.Keys(joined.listedAsFormer())), func(name string) bool {
-		return enrolled.table.Lookup(name).Revoked != 0 // A readmission does not bring the joined key back.
+		e := enrolled.table.Lookup(name)
+		return e.State() != register.Admitted || e.Token == "" // A readmission does not bring the joined key back.
 	})
 	found.Enrolled = enrolled.unseen(time.Now())
 	found.Unretired = len(s.In(ServesFormer)) > 0 || joined.lists.RestoredBeforeRetiring(ca.Key())

@@ -49,7 +49,7 @@ type Enrolment struct {
 	Expires     time.Time // Zero means the default.
 	// Registrar knows the earlier certificates, and records the new ones. Save and SaveAll need it.
 	Registrar *Registrar
-	// Readmit lets revoked names back in, and vouches that their requests are for new keys.
+	// Readmit lets revoked names back in. Their requests must be for new keys.
 	Readmit bool
 	// Joined vouches that the appliances which have joined under these names are to get the same rights.
 	Joined bool
@@ -136,7 +136,23 @@ func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
 }
 
 // Save enrolls a client, and writes its profile. The only file that it replaces is an earlier profile of that client.
+// See also ErrUnfinished.
 func (e *Enrolment) Save(ctx context.Context, name, path string) error {
+	return e.unfinished(e.save(ctx, name, path))
+}
+
+// ErrUnfinished means that an enrolment has failed after the register had taken it, or while it was on its way there.
+var ErrUnfinished = errors.New("the register may have this enrolment, and then enforces its rights and any readmission, so repeat the command")
+
+// unfinished marks the failure of an enrolment that may have changed access.
+func (e *Enrolment) unfinished(failure error) error {
+	if failure != nil && e.Registrar.changed {
+		return fmt.Errorf("%w: %w", ErrUnfinished, failure)
+	}
+	return failure
+}
+
+func (e *Enrolment) save(ctx context.Context, name, path string) error {
 	old, err := e.earlierProfile(path, name)
 	if err == nil { // A mistake is refused with no wait for the cluster.
 		_, err = e.identity(name)
@@ -157,7 +173,7 @@ func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 	if err := e.checkEarlier(p, old); err != nil {
 		return err
 	}
-	if err := e.record(ctx, []pki.Identity{p.Credentials.Identity}); err != nil {
+	if err := e.record(ctx, []register.Entry{entryOf(p.Credentials)}); err != nil {
 		return err
 	}
 	if err := e.noteIssued(ctx, issuedOf(p.Credentials)); err != nil {

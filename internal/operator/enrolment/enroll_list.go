@@ -9,13 +9,19 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 const profileSuffix = ".toml"
 
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
 // It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
+// See also ErrUnfinished.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
+	return e.unfinished(e.saveAll(ctx, names, dir, progress))
+}
+
+func (e *Enrolment) saveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
 	if err := e.checkApart(names); err != nil {
 		return err
 	}
@@ -25,7 +31,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 	if err := e.checkPrefixes(ctx, names); err != nil {
 		return err
 	}
-	certificates, issued := make([]pki.Identity, len(names)), make([]Issued, len(names))
+	certificates, issued := make([]register.Entry, len(names)), make([]Issued, len(names))
 	return writeAll(ctx, len(names), progress, func(i int) (*newFile, error) {
 		path := filepath.Join(dir, names[i]+profileSuffix)
 		p, err := e.profile(names[i], path)
@@ -37,12 +43,12 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 		case err != nil:
 			return nil, err
 		case old == nil, e.revoked(old.Credentials.Identity), !p.Credentials.CA.Issued(old.Credentials.Certificate):
-			certificates[i], issued[i] = p.Credentials.Identity, issuedOf(p.Credentials)
+			certificates[i], issued[i] = entryOf(p.Credentials), issuedOf(p.Credentials)
 			return &newFile{path: path, data: p.Marshal()}, e.checkEarlier(p, old)
 		case !sameTerms(old, p):
 			return nil, fmt.Errorf("%s has other prefixes or rights, or another key, and may be in use: remove it, or name another directory", path)
 		}
-		certificates[i], issued[i] = old.Credentials.Identity, issuedOf(old.Credentials)
+		certificates[i], issued[i] = register.Entry{Identity: old.Credentials.Identity}, issuedOf(old.Credentials)
 		return nil, e.checkNotEnded(p, old)
 	}, func() error {
 		if err := e.record(ctx, certificates); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -157,6 +158,32 @@ func (n Notes) IssuedByOthers(ca []byte) (all []Issued, _ error) {
 	return all, err
 }
 
+// EachKey visits the public keys that the admin has noted for some names, under any of the cluster's CAs, with their certificates' identities.
+func (n Notes) EachKey(names []string, visit func(crypto.PublicKey, pki.Identity)) error {
+	files, err := n.issuedNames()
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	names = slices.Sorted(slices.Values(names))
+	seen := map[pki.ClientKey]bool{} // Each renewal notes a key again.
+	for _, file := range files {
+		all, _, err := n.readIssuedOf(file, func(name string) bool {
+			_, found := slices.BinarySearch(names, name)
+			return found
+		})
+		if err != nil {
+			return err
+		}
+		for _, issued := range all {
+			if public, id, ok := issued.Subject.Parse(); ok && !seen[issued.Key] {
+				seen[issued.Key] = true
+				visit(public, id)
+			}
+		}
+	}
+	return nil
+}
+
 // Exist reports whether the admin has noted anything in this directory.
 func (n Notes) Exist() bool {
 	names, _ := n.issuedNames() // A directory that can't be read has none.
@@ -164,6 +191,11 @@ func (n Notes) Exist() bool {
 }
 
 func (n Notes) readIssued(file string) (all []Issued, tokens []string, _ error) {
+	return n.readIssuedOf(file, func(string) bool { return true })
+}
+
+// readIssuedOf reads the subjects of only some names, since that is most of the work.
+func (n Notes) readIssuedOf(file string, wanted func(name string) bool) (all []Issued, tokens []string, _ error) {
 	f, err := folder.ReadOnly(n.dir()).Open(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
@@ -179,7 +211,7 @@ func (n Notes) readIssued(file string) (all []Issued, tokens []string, _ error) 
 			all = append(all, Issued{Name: name, Key: pki.ClientKey(key)})
 		} else if text == tokenMark && name != "" {
 			tokens = append(tokens, name)
-		} else if text == subjectMark && len(all) > 0 {
+		} else if text == subjectMark && len(all) > 0 && wanted(all[len(all)-1].Name) {
 			// A subject that was cut short may have wider prefixes, so it must agree with its key.
 			if public, id, ok := pki.Subject(name).Parse(); ok && pki.ClientKeyFor(public, id) == all[len(all)-1].Key {
 				all[len(all)-1].Subject = pki.Subject(name)

@@ -16,7 +16,10 @@ import (
 // lookUp learns what the certificates of some names depend on.
 func (e *Enrolment) lookUp(ctx context.Context, names []string) error {
 	r := e.Registrar
-	if err := r.lookUp(ctx, names); err != nil || !slices.ContainsFunc(names, r.isNew) {
+	if err := r.lookUp(ctx, names); err != nil {
+		return err
+	}
+	if err := e.recallEndedKeys(names); err != nil || !slices.ContainsFunc(names, r.isNew) {
 		return err
 	}
 	return r.bounded(ctx, func(ctx context.Context) error {

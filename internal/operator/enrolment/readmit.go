@@ -2,10 +2,14 @@ package enrolment
 
 import (
 	"context"
+	"crypto"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // This file decides what a new certificate means for a name's earlier ones. Enrolling never ends a certificate,
@@ -17,7 +21,7 @@ func (e *Enrolment) revocation(name string) (number uint64, stands bool) {
 		return 0, false
 	}
 	entry := e.Registrar.entry(name)
-	return entry.Revoked, entry.Revoked > entry.Enrolled
+	return entry.Revoked, entry.Revokes(entry.Enrolled)
 }
 
 // enrolled returns the revocation number for a name's new certificate.
@@ -54,6 +58,9 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 	if err := e.checkNotEnded(p, old); err != nil {
 		return err
 	}
+	if err := e.Registrar.known.CheckKey(id.Name, id.Enrolled, entryOf(p.Credentials).Key); err != nil {
+		return err
+	}
 	if entry := e.Registrar.entry(id.Name); entry.Token != "" && !e.revoked(entry.Identity) && (!e.Joined || id.Role != pki.Client) {
 		return fmt.Errorf("%q has joined with token %s, and whoever did that would get these rights too. If that is meant, add --joined, "+
 			"which needs a client's role. Otherwise revoke the name first, and then enroll it with --readmit", id.Name, entry.Token)
@@ -61,6 +68,9 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 	number, stands := e.revocation(id.Name)
 	if old != nil {
 		stands = e.revoked(old.Credentials.Identity)
+	}
+	if stands && old != nil && pki.SameKey(old.Credentials.Certificate.PublicKey, p.Credentials.Certificate.PublicKey) {
+		return fmt.Errorf("%q needs a new key, since its request has that of its revoked profile", id.Name)
 	}
 	switch {
 	case e.Readmit:
@@ -85,7 +95,47 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 	return nil
 }
 
+// recallEndedKeys learns the noted keys of those names that have ever been revoked, since the register may lack them.
+func (e *Enrolment) recallEndedKeys(names []string) error {
+	if e.Request == "" {
+		return nil
+	}
+	r := e.Registrar
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return e.enrolled(name) == 0 })
+	return r.notes.EachKey(names, func(public crypto.PublicKey, id pki.Identity) {
+		r.known.Hold(id.Name, id.Enrolled, pki.HashKey(public))
+	})
+}
+
+// entryOf returns what the register is to have of a new certificate.
+func entryOf(c *pki.Credentials) register.Entry {
+	return register.Entry{Identity: c.Identity, Key: pki.HashKey(c.Certificate.PublicKey)}
+}
+
 // record enters certificates in the register, before any of them is written to a file.
-func (e *Enrolment) record(ctx context.Context, certificates []pki.Identity) error {
-	return e.Registrar.record(ctx, certificates, recording{joined: e.Joined, keepApart: !e.OpenPrefix})
+func (e *Enrolment) record(ctx context.Context, certificates []register.Entry) error {
+	if err := e.Registrar.record(ctx, certificates, recording{joined: e.Joined, keepApart: !e.OpenPrefix}); err != nil {
+		return err
+	}
+	return e.checkReadmitted(ctx, certificates)
+}
+
+// checkReadmitted fails if a token has replaced a revoked name since it was looked up, so that the readmission has had no effect.
+func (e *Enrolment) checkReadmitted(ctx context.Context, certificates []register.Entry) error {
+	r, numbers := e.Registrar, map[string]uint64{}
+	for _, c := range certificates {
+		if c.Enrolled > r.entry(c.Name).Enrolled {
+			numbers[c.Name] = c.Enrolled
+		}
+	}
+	names := slices.Sorted(maps.Keys(numbers))
+	if err := r.lookUp(ctx, names); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if r.entry(name).Revokes(numbers[name]) {
+			return fmt.Errorf("%q has been revoked or replaced meanwhile: check it with ledgerlock clients", name)
+		}
+	}
+	return nil
 }

@@ -32,6 +32,8 @@ type Registrar struct {
 
 	cluster *pb.ClusterMap  // This is nil until connect has succeeded.
 	known   *register.Table // This has what the register says of the names that have been looked up.
+	// changed says that the register has taken some entries, or may have.
+	changed bool
 	// whole reads all of the register, at most once. Any goroutine may call it.
 	whole func() (*register.Table, error)
 	// disowned does the same for the map's signed names of disowned nodes.
@@ -160,20 +162,24 @@ type recording struct {
 }
 
 // record adds certificates, whose names have been looked up, to the register and then to the record.
-func (r *Registrar) record(ctx context.Context, certificates []pki.Identity, how recording) error {
+func (r *Registrar) record(ctx context.Context, certificates []register.Entry, how recording) error {
 	var entries []register.Entry
-	for _, id := range certificates {
-		e, known := register.Entry{Identity: id}, r.entry(id.Name)
-		if how.joined && known.Enrolled == id.Enrolled {
+	for _, e := range certificates {
+		known := r.entry(e.Name)
+		if how.joined && known.Enrolled == e.Enrolled {
 			e.Token = known.Token
 		}
-		if how.joined || !known.Includes(e) {
+		if r.cluster.LevelInUse() < pb.Level5 {
+			e.Key = pki.KeyHash{}
+		}
+		if how.joined || e.Key != (pki.KeyHash{}) || !known.Includes(e) {
 			entries = append(entries, e)
 		}
 	}
 	for some := range slices.Chunk(entries, namesAtOnce) {
 		err := r.bounded(ctx, func(ctx context.Context) error {
-			_, err := r.pool.RecordNew(ctx, slices.Values(some), how.keepApart)
+			state, err := r.pool.RecordNew(ctx, slices.Values(some), how.keepApart)
+			r.changed = r.changed || state != nil || !link.IsRefusal(err)
 			return err
 		})
 		if err != nil {
@@ -208,8 +214,11 @@ func (r *Registrar) renewed(ctx context.Context, certificates []pki.Identity) er
 	if err := r.lookUp(ctx, names); err != nil {
 		return err
 	}
-	return r.record(ctx, slices.DeleteFunc(certificates, func(id pki.Identity) bool {
-		entry := r.entry(id.Name)
-		return entry.Role == "" || id.Enrolled != entry.Enrolled || !entry.Covers(id)
-	}), recording{})
+	var entries []register.Entry
+	for _, id := range certificates {
+		if known := r.entry(id.Name); known.Role != "" && id.Enrolled == known.Enrolled && known.Covers(id) {
+			entries = append(entries, register.Entry{Identity: id})
+		}
+	}
+	return r.record(ctx, entries, recording{})
 }

@@ -20,15 +20,11 @@ func (a *API) serveAccess(c *call.Call, call *pb.AccessCall) {
 	case *pb.AccessCall_Record:
 		given := &pb.AccessChange{Enrolments: call.Record.GetEnrolments(), Revocations: call.Record.GetRevocations(), FormerClients: call.Record.GetFormerClients()}
 		given.ReportedActs = call.Record.GetReportedActs()
-		change.Record, _ = given.MarshalVT() // The message has no field that can fail to encode.
-		if c.Request.GetAccess().KeepApart {
-			a.changeAccess(c, new(pb.ControlCall), func() {
-				if a.keepsApart(c, given, change) {
-					a.changeAccess(c, change, answer)
-				}
-			})
+		if len(given.Enrolments) > 0 {
+			a.changeAccess(c, change, func() { a.enroll(c, given, answer) })
 			return
 		}
+		change.Record, _ = given.MarshalVT() // The message has no field that can fail to encode.
 	case *pb.AccessCall_Changes_:
 		a.changeAccess(c, change, func() { a.answerAnchored(c) })
 		return
@@ -42,6 +38,21 @@ func (a *API) serveAccess(c *call.Call, call *pb.AccessCall) {
 		return
 	}
 	a.changeAccess(c, change, answer)
+}
+
+// enroll judges a record that has enrolments, once the node's register is current, and makes it a change.
+func (a *API) enroll(c *call.Call, record *pb.AccessChange, then func()) {
+	t := a.Access.View().Table
+	if err := t.CheckKeys(record.Enrolments); err != nil {
+		c.Fail(pb.Reply_INVALID, "%v", err)
+		return
+	}
+	record.RevokedTokens = t.EndedByReadmission(record.Enrolments)
+	change := new(pb.ControlCall)
+	change.Record, _ = record.MarshalVT() // The message has no field that can fail to encode.
+	if a.keepsApart(c, record, change) {
+		a.changeAccess(c, change, then)
+	}
 }
 
 // changeAccess makes a change, which may be empty, and goes on once this node's copy of the log has it. It answers any failure itself.

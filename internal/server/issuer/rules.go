@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"fmt"
@@ -35,7 +36,7 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 	case !f.Admits(token, name):
 		return decision{}, fmt.Errorf("token %s is not for the name %q", id, name)
 	case state.Revoked && token.Replaces != 0:
-		return decision{}, fmt.Errorf("token %s has been revoked, or %q has been revoked or replaced since: it needs a new token with --replace", id, name)
+		return decision{}, fmt.Errorf("token %s has been revoked, or %q has been readmitted, revoked or replaced since: it needs a new token with --replace", id, name)
 	case state.Revoked:
 		return decision{}, fmt.Errorf("token %s has been revoked", id)
 	case !slices.Equal(token.Ca, f.own.CA.Key()), f.EndedByRotation(id):
@@ -82,16 +83,14 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 
 // checkName says why a token can't give a name to a new key, or returns nil.
 func (f *facts) checkName(name string, public crypto.PublicKey, token *pb.Token) error {
+	endedKey := f.CheckKey(name, token.Replaces, pki.HashKey(public))
 	if token.Replaces == 0 {
-		return f.CheckVacant(name, token.Rights)
+		return cmp.Or(f.CheckVacant(name, token.Rights), endedKey)
 	}
-	// Whoever has a copy of the old key could otherwise renew, since the online issuer goes by the key's record.
-	if old := f.Token(f.Lookup(name).Token); old != nil {
-		if _, found := f.Grant(old.Token.Ca, pki.ClientKeyFor(public, register.Joining(old.Token, name))); found {
-			return fmt.Errorf("this is the key of %q that the token is to end: delete the old profile, and any key file, so that join makes a new key", name)
-		}
+	if err := cmp.Or(f.CheckReplaceable(name, token.Replaces), endedKey); err != nil || token.KeepsRightsOf == nil {
+		return err
 	}
-	return f.CheckReplaceable(name, token.Replaces)
+	return cmp.Or(f.Lookup(name).CheckInheritance(), register.CheckToken(token)) // The name's rights may have outgrown a token.
 }
 
 // held is a certificate whose key an applicant holds, and which is from one of the cluster's CAs, or names one.

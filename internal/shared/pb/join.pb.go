@@ -116,10 +116,15 @@ type Token struct {
 	Admin         string `protobuf:"bytes,9,opt,name=admin,proto3" json:"admin,omitempty"`
 	AdminEnrolled uint64 `protobuf:"varint,10,opt,name=admin_enrolled,json=adminEnrolled,proto3" json:"admin_enrolled,omitempty"`
 	// These need feature level 4.
-	Labels        string `protobuf:"bytes,1800,opt,name=labels,proto3" json:"labels,omitempty"`      // a label.Set, of which a name that joins gets those whose keys it lacks
-	Name          string `protobuf:"bytes,1801,opt,name=name,proto3" json:"name,omitempty"`          // if set, the only one that may join
-	Listed        uint64 `protobuf:"varint,1802,opt,name=listed,proto3" json:"listed,omitempty"`     // if not 0, how many names its TokenNames have. No other may join.
-	Replaces      uint64 `protobuf:"varint,1803,opt,name=replaces,proto3" json:"replaces,omitempty"` // if not 0, the number of the revocation by which its use ends the name's earlier keys
+	Labels   string `protobuf:"bytes,1800,opt,name=labels,proto3" json:"labels,omitempty"`      // a label.Set, of which a name that joins gets those whose keys it lacks
+	Name     string `protobuf:"bytes,1801,opt,name=name,proto3" json:"name,omitempty"`          // if set, the only one that may join
+	Listed   uint64 `protobuf:"varint,1802,opt,name=listed,proto3" json:"listed,omitempty"`     // if not 0, how many names its TokenNames have. No other may join.
+	Replaces uint64 `protobuf:"varint,1803,opt,name=replaces,proto3" json:"replaces,omitempty"` // if not 0, the number of the revocation by which its use ends the name's earlier keys
+	// These need feature level 5, and go with replaces.
+	// If this is set, the name keeps the rights that it has when the token is used, and rights has only those that it had at first.
+	// The value is the revocation number that its certificates had then.
+	KeepsRightsOf *uint64 `protobuf:"varint,1900,opt,name=keeps_rights_of,json=keepsRightsOf,proto3,oneof" json:"keeps_rights_of,omitempty"`
+	OldKeys       []byte  `protobuf:"bytes,1901,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"` // a pki.KeyHash for each of the name's keys that the admin knows of, since the log may lack them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +255,20 @@ func (x *Token) GetReplaces() uint64 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *Token) GetKeepsRightsOf() uint64 {
+	if x != nil && x.KeepsRightsOf != nil {
+		return *x.KeepsRightsOf
+	}
+	return 0
+}
+
+func (x *Token) GetOldKeys() []byte {
+	if x != nil {
+		return x.OldKeys
+	}
+	return nil
 }
 
 // TokenNames is a part of the list of names to which a token is limited.
@@ -870,7 +889,7 @@ const file_join_proto_rawDesc = "" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x1a\n" +
 	"\bdisowned\x18\x04 \x03(\tR\bdisowned\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\x04R\breplaces\"\x87\x03\n" +
+	"\breplaces\x18\x05 \x01(\x04R\breplaces\"\xe5\x03\n" +
 	"\x05Token\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12-\n" +
@@ -888,7 +907,10 @@ const file_join_proto_rawDesc = "" +
 	"\x06labels\x18\x88\x0e \x01(\tR\x06labels\x12\x13\n" +
 	"\x04name\x18\x89\x0e \x01(\tR\x04name\x12\x17\n" +
 	"\x06listed\x18\x8a\x0e \x01(\x04R\x06listed\x12\x1b\n" +
-	"\breplaces\x18\x8b\x0e \x01(\x04R\breplaces\"8\n" +
+	"\breplaces\x18\x8b\x0e \x01(\x04R\breplaces\x12,\n" +
+	"\x0fkeeps_rights_of\x18\xec\x0e \x01(\x04H\x00R\rkeepsRightsOf\x88\x01\x01\x12\x1a\n" +
+	"\bold_keys\x18\xed\x0e \x01(\fR\aoldKeysB\x12\n" +
+	"\x10_keeps_rights_of\"8\n" +
 	"\n" +
 	"TokenNames\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
@@ -984,6 +1006,7 @@ func file_join_proto_init() {
 		return
 	}
 	file_register_proto_init()
+	file_join_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

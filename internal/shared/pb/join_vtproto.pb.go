@@ -84,6 +84,15 @@ func (m *Token) CloneVT() *Token {
 		copy(tmpBytes, rhs)
 		r.Ca = tmpBytes
 	}
+	if rhs := m.KeepsRightsOf; rhs != nil {
+		tmpVal := *rhs
+		r.KeepsRightsOf = &tmpVal
+	}
+	if rhs := m.OldKeys; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OldKeys = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -436,6 +445,12 @@ func (this *Token) EqualVT(that *Token) bool {
 		return false
 	}
 	if this.Replaces != that.Replaces {
+		return false
+	}
+	if p, q := this.KeepsRightsOf, that.KeepsRightsOf; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if string(this.OldKeys) != string(that.OldKeys) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -843,6 +858,22 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OldKeys) > 0 {
+		i -= len(m.OldKeys)
+		copy(dAtA[i:], m.OldKeys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OldKeys)))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.KeepsRightsOf != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KeepsRightsOf))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Replaces != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replaces))
@@ -1607,6 +1638,13 @@ func (m *Token) SizeVT() (n int) {
 	}
 	if m.Replaces != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Replaces))
+	}
+	if m.KeepsRightsOf != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KeepsRightsOf))
+	}
+	l = len(m.OldKeys)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2450,6 +2488,57 @@ func (m *Token) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRightsOf", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsRightsOf = &v
+		case 1901:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldKeys = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

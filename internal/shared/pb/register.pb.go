@@ -158,6 +158,7 @@ type Enrolment struct {
 	Renews        bool                   `protobuf:"varint,661,opt,name=renews,proto3" json:"renews,omitempty"`   // The names renew by themselves, which does not move expires.
 	Follow        []*Enrolment_Prefix    `protobuf:"bytes,640,rep,name=follow,proto3" json:"follow,omitempty"`
 	Rollouts      bool                   `protobuf:"varint,1700,opt,name=rollouts,proto3" json:"rollouts,omitempty"` // The names may plan and abort rollouts.
+	Keys          []byte                 `protobuf:"bytes,1900,opt,name=keys,proto3" json:"keys,omitempty"`          // From level 5 on: a pki.KeyHash for each name, or nothing. These are the keys of their new certificates.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +263,13 @@ func (x *Enrolment) GetRollouts() bool {
 	return false
 }
 
+func (x *Enrolment) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Prefix is the text around each place where a prefix has its holder's name.
 type Enrolment_Prefix struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -323,7 +331,7 @@ const file_register_proto_rawDesc = "" +
 	"\fRegisterPage\x125\n" +
 	"\n" +
 	"enrolments\x18\x01 \x03(\v2\x15.ledgerlock.EnrolmentR\n" +
-	"enrolments\"\xf5\x02\n" +
+	"enrolments\"\x8a\x03\n" +
 	"\tEnrolment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x120\n" +
@@ -334,7 +342,8 @@ const file_register_proto_rawDesc = "" +
 	"\x05token\x18\x94\x05 \x01(\tR\x05token\x12\x17\n" +
 	"\x06renews\x18\x95\x05 \x01(\bR\x06renews\x125\n" +
 	"\x06follow\x18\x80\x05 \x03(\v2\x1c.ledgerlock.Enrolment.PrefixR\x06follow\x12\x1b\n" +
-	"\brollouts\x18\xa4\r \x01(\bR\brollouts\x1a\x1e\n" +
+	"\brollouts\x18\xa4\r \x01(\bR\brollouts\x12\x13\n" +
+	"\x04keys\x18\xec\x0e \x01(\fR\x04keys\x1a\x1e\n" +
 	"\x06Prefix\x12\x14\n" +
 	"\x05parts\x18\x01 \x03(\fR\x05partsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 

@@ -130,6 +130,11 @@ func (m *Enrolment) CloneVT() *Enrolment {
 		}
 		r.Follow = tmpContainer
 	}
+	if rhs := m.Keys; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Keys = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -312,6 +317,9 @@ func (this *Enrolment) EqualVT(that *Enrolment) bool {
 		return false
 	}
 	if this.Rollouts != that.Rollouts {
+		return false
+	}
+	if string(this.Keys) != string(that.Keys) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -512,6 +520,15 @@ func (m *Enrolment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Keys) > 0 {
+		i -= len(m.Keys)
+		copy(dAtA[i:], m.Keys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keys)))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Rollouts {
 		i--
@@ -721,6 +738,10 @@ func (m *Enrolment) SizeVT() (n int) {
 	}
 	if m.Rollouts {
 		n += 3
+	}
+	l = len(m.Keys)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1386,6 +1407,37 @@ func (m *Enrolment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rollouts = bool(v != 0)
+		case 1900:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Keys = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,6 +61,11 @@ func Consent(signature []byte, public crypto.PublicKey) []byte {
 	return slices.Concat(signature, keyInfo(public))
 }
 
+// ConsentedHash returns the hash of the key in a Consent, and checks nothing.
+func ConsentedHash(consent []byte) KeyHash {
+	return hashKeyInfo(consent[min(len(consent), ed25519.SignatureSize):])
+}
+
 // ConsentedKey returns the key in a Consent, or nil unless the token has signed for that key and the name.
 func ConsentedKey(consent []byte, token, ca ed25519.PublicKey, name string) crypto.PublicKey {
 	if len(consent) < ed25519.SignatureSize {

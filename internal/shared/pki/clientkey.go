@@ -20,6 +20,17 @@ func ClientKeyOf(cert *x509.Certificate, id Identity) ClientKey {
 	return ClientKey(sum[:len(ClientKey{})])
 }
 
+// KeyHash stands for a public key alone. The zero value stands for none.
+type KeyHash [16]byte
+
+// HashKey returns that of a key.
+func HashKey(public crypto.PublicKey) KeyHash { return hashKeyInfo(keyInfo(public)) }
+
+func hashKeyInfo(der []byte) KeyHash {
+	sum := sha256.Sum256(der)
+	return KeyHash(sum[:])
+}
+
 // RenewedKey is the entry of that list which says that the admin has certified a name's key again, and so holds that it has not leaked.
 func RenewedKey(public crypto.PublicKey, name string) ClientKey {
 	return ClientKeyFor(public, Identity{Role: "renewed", Name: name})

@@ -8,6 +8,7 @@
 // the register is a part of the cluster's map (inmap.go, page.go).
 //
 // The log also has the tokens (token.go, vacancy.go, replace.go), and the online issuer with the keys that it certifies (issuer.go).
+// It has each name's public keys, so that none that has ended is certified again (keys.go).
 // It has the labels too (labels.go), which are no part of an Entry, since their changes count in the log's order.
 package register
 
@@ -34,7 +35,39 @@ type Entry struct {
 	joiner *pki.Identity
 	// Renews says that the name renews by itself, so that its certificate may last beyond Expires.
 	Renews bool
+	// Key is set only in an entry that is to be recorded for a new certificate.
+	Key pki.KeyHash
 }
+
+// State says whether a name is let in. A replacement raises Revoked too, so that number alone does not tell.
+type State int
+
+const (
+	// Vacant means that the name has had neither a certificate nor a revocation.
+	Vacant State = iota
+	// Admitted means that its latest certificates count, though earlier ones may have been revoked or replaced.
+	Admitted
+	// Revoked means that none of its certificates counts.
+	Revoked
+	// MaybeRevoked means that the first release has revoked it, and may have readmitted it without a record.
+	MaybeRevoked
+)
+
+// State returns that of the name.
+func (e Entry) State() State {
+	switch ended := e.Revokes(e.Enrolled); {
+	case ended && e.Role == "" && e.Unsure:
+		return MaybeRevoked
+	case ended:
+		return Revoked
+	case e.Issued():
+		return Admitted
+	}
+	return Vacant
+}
+
+// Revokes reports whether the name's certificates that carry a revocation number have been revoked or replaced.
+func (e Entry) Revokes(enrolled uint64) bool { return e.Revoked > enrolled }
 
 // Named returns the entry of a name of which nothing is known.
 func Named(name string) Entry { return Entry{Identity: pki.Identity{Name: name}} }
@@ -43,7 +76,7 @@ func Named(name string) Entry { return Entry{Identity: pki.Identity{Name: name}}
 func (e Entry) Issued() bool { return e.Role != "" || e.Connected }
 
 // Ends reports whether a certificate of the name is to be denied.
-func (e Entry) Ends(who *pki.Identity) bool { return e.Revoked > who.Enrolled || e.Supersedes(who) }
+func (e Entry) Ends(who *pki.Identity) bool { return e.Revokes(who.Enrolled) || e.Supersedes(who) }
 
 // Supersedes reports whether a certificate from before the register allows more than its name has been enrolled with since.
 // The command could not refuse to narrow rights that it had no record of, so the nodes deny such a certificate.

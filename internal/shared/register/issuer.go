@@ -112,7 +112,7 @@ func (t *Table) applyIssuance(change *pb.AccessChange) {
 			t.keys.ReplaceOrInsert(t.under(c.Ca, pki.ClientKey(key)), keyRow{c.Terms.Expires, t.knownGrants[g]})
 		}
 		if c.Joins {
-			t.updateToken(c.Token, func(r *tokenRow) { r.used += uint64(len(c.Keys)) })
+			t.updateToken(c.Token, func(r *tokenRow) { r.use(c) })
 			continue
 		}
 		rights := t.intern(c.Terms)
@@ -233,7 +233,7 @@ func (t *Table) WithoutJoins() *Table {
 			e = Entry{Identity: pki.Identity{Name: e.Name}, Revoked: e.Revoked}
 		}
 		e.Token = ""
-		if e.Issued() || e.Revoked != 0 {
+		if e.State() != Vacant {
 			kept.Add(e)
 		}
 	}

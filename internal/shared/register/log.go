@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // Each change of the access log has its number, and the hash of the one before. So a state's number and hash stand for
@@ -63,6 +64,9 @@ func Batches(entries iter.Seq[Entry], limit int) iter.Seq2[*pb.AccessChange, str
 				terms = e.terms()
 				key = string(encode(terms))
 			}
+			if terms != nil && e.Key != (pki.KeyHash{}) { // An enrolment has a key for each name, or for none.
+				key += " with keys"
+			}
 			if b.change != nil && b.size+len(key)+3*len(e.Name) > limit {
 				if !yield(b.change, b.last) {
 					return
@@ -102,6 +106,10 @@ func (b *batch) add(e Entry, terms *pb.Enrolment, key string) {
 			b.enrolments[key], b.change.Enrolments, b.size = terms, append(b.change.Enrolments, terms), b.size+len(key)+perField
 		}
 		list(&b.enrolments[key].Names)
+		if e.Key != (pki.KeyHash{}) {
+			b.enrolments[key].Keys = append(b.enrolments[key].Keys, e.Key[:]...)
+			b.size += len(e.Key)
+		}
 	}
 	if key := (revocationKey{e.Revoked, e.Unsure}); e.Revoked != 0 {
 		if b.revocations[key] == nil {

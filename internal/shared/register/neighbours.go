@@ -25,7 +25,7 @@ func (t *Table) CheckApart(certificates iter.Seq[pki.Identity], now time.Time) e
 	var fresh []pki.Identity
 	for id := range certificates {
 		had := t.Lookup(id.Name)
-		if had.Revoked <= had.Enrolled && had.Covers(id) {
+		if had.State() == Admitted && had.Covers(id) {
 			continue
 		}
 		fresh = append(fresh, id)
@@ -69,7 +69,7 @@ func (t *Table) CheckTokenApart(token *pb.Token, now time.Time) error {
 	for e := range t.Entries("", "") {
 		for _, prefix := range prefixesOf(e.Identity) {
 			for _, pattern := range patterns {
-				if e.Revoked <= e.Enrolled && (reachesJoiners(prefix, pattern) || goesOn(pattern, prefix)) {
+				if e.State() == Admitted && (reachesJoiners(prefix, pattern) || goesOn(pattern, prefix)) {
 					return errPair(fmt.Sprintf("%q", e.Name), prefix, pattern)
 				}
 			}
@@ -99,7 +99,7 @@ func checkApartFromTokens(prefix string, tokens []*pb.Token, isPattern bool) err
 func (t *Table) checkApartFromNames(prefix string, had Entry, samples map[stem][]string) error {
 	for _, name := range t.namesNear(prefix, samples) {
 		e := t.Lookup(name)
-		if name == had.Name || e.Revoked > e.Enrolled {
+		if name == had.Name || e.State() != Admitted {
 			continue
 		}
 		for _, other := range prefixesOf(e.Identity) {

@@ -33,12 +33,56 @@ func (t *Table) CheckReplaceable(name string, number uint64) error {
 	switch e := t.Lookup(name); {
 	case e.Role != "" && e.Role != pki.Client:
 		return fmt.Errorf("%q has the role %s, and a token replaces only a client", name, e.Role)
-	case !e.Issued() && e.Revoked == 0:
+	case e.State() == Vacant:
 		return fmt.Errorf("the register lacks %q, so there is nothing to replace: check the spelling, or leave out --replace", name)
-	case e.Revoked > number || e.Enrolled >= number:
+	case e.overtakes(number):
 		return fmt.Errorf("%q has been revoked or replaced since the token was made: %s", name, howToReplace(name))
 	}
 	return nil
+}
+
+// overtakes reports whether the name has been revoked, replaced or readmitted beyond the number that a token carries.
+func (e Entry) overtakes(number uint64) bool { return e.Revokes(number) || e.Enrolled >= number }
+
+// Inheritance returns the rights that pass to the appliance which replaces the name's.
+func (e Entry) Inheritance() pki.Identity {
+	if e.Token != "" {
+		return e.Joiner()
+	}
+	return e.Identity
+}
+
+// CheckInheritance says why a token can't give a name the rights that it has, or returns nil.
+func (e Entry) CheckInheritance() error {
+	switch rights := e.Inheritance(); {
+	case rights.Role == "":
+		return fmt.Errorf("the register has no rights for %q, so give the token its prefixes", e.Name)
+	case rights.Rollouts:
+		return fmt.Errorf("%q may plan rollouts, which no token allows: give the token its prefixes, if it can do without that", e.Name)
+	}
+	return nil
+}
+
+func keepsRights(token *pb.Token) bool { return token != nil && token.KeepsRightsOf != nil }
+
+func withRights(token *pb.Token, rights pki.Identity) *pb.Token {
+	token = token.CloneVT()
+	token.Rights = TemplateOf(rights)
+	return token
+}
+
+// EndedByReadmission returns the open tokens of the names that some enrolments readmit. The change that readmits them must revoke those.
+func (t *Table) EndedByReadmission(enrolments []*pb.Enrolment) (ids []string) {
+	for _, terms := range enrolments {
+		for _, name := range terms.Names {
+			for id := range t.openTokens(name) {
+				if terms.Enrolled > t.Lookup(name).Enrolled && !t.Token(id).Revoked {
+					ids = append(ids, id)
+				}
+			}
+		}
+	}
+	return ids
 }
 
 func howToReplace(name string) string {
@@ -90,8 +134,19 @@ const never = 1<<63 - 1
 
 // endReplacements revokes the open tokens of a name that an admin has revoked, since that is to shut it out.
 func (t *Table) endReplacements(name string) {
-	for o := range t.open.Ascend(btreemap.GE(openReplacement{name: name}), btreemap.LT(openReplacement{name: name + "\x00"})) {
-		t.updateToken(o.token, func(r *tokenRow) { r.revoked = true })
+	for id := range t.openTokens(name) {
+		t.updateToken(id, func(r *tokenRow) { r.revoked = true })
+	}
+}
+
+// openTokens yields the IDs of those that replace a name, and have neither been used nor lapsed.
+func (t *Table) openTokens(name string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for o := range t.open.Ascend(btreemap.GE(openReplacement{name: name}), btreemap.Max[openReplacement]()) {
+			if o.name != name || !yield(o.token) {
+				return
+			}
+		}
 	}
 }
 

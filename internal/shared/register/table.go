@@ -45,6 +45,9 @@ type Table struct {
 	edition [16]byte
 	edited  bool
 
+	// held has the revocation number of each key's first certificate for a name.
+	held *btreemap.BTreeMap[heldKey, uint64]
+
 	issuance
 	keys        *btreemap.BTreeMap[keyUnderCA, keyRow]
 	renewedWith *btreemap.BTreeMap[nameWithRights, struct{}]
@@ -70,7 +73,7 @@ func NewTable() *Table {
 		keys: btreemap.New[keyUnderCA, keyRow](degree, compareKeys), knownGrants: map[Grant]int32{},
 		renewedWith: btreemap.New[nameWithRights, struct{}](degree, compareRights),
 		listed:      btreemap.New[string, struct{}](degree, strings.Compare), open: btreemap.New[openReplacement, int64](degree, compareReplacements),
-		labels: btreemap.New[string, unique.Handle[label.Set]](degree, strings.Compare),
+		labels: btreemap.New[string, unique.Handle[label.Set]](degree, strings.Compare), held: btreemap.New[heldKey, uint64](degree, compareHeld),
 	}
 }
 
@@ -79,7 +82,7 @@ func (t *Table) Snapshot() *Table {
 	return &Table{
 		rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), unproven: t.unproven, replacing: t.replacing,
 		issuance: t.issuance, keys: t.keys.Clone(), renewedWith: t.renewedWith.Clone(), labels: t.labels.Clone(),
-		listed: t.listed.Clone(), open: t.open.Clone(), latestMillis: t.latestMillis, edition: t.edition,
+		listed: t.listed.Clone(), open: t.open.Clone(), latestMillis: t.latestMillis, edition: t.edition, held: t.held.Clone(),
 	}
 }
 
@@ -214,6 +217,7 @@ func (t *Table) Apply(change *pb.AccessChange) {
 	}
 	t.applyTokens(change)
 	t.applyIssuance(change)
+	t.applyKeys(change)
 	t.applyLabels(change)
 	t.followReplacements(change)
 	for _, revocation := range change.GetRevocations() {

@@ -77,6 +77,8 @@ func CheckToken(token *pb.Token) error {
 		return CheckJoinedName(token.Name)
 	case token.Replaces != 0 && (token.Name == "" || token.Labels != ""):
 		return errors.New("a token that replaces is for one name, which keeps its labels")
+	case token.Replaces == 0 && (keepsRights(token) || len(token.OldKeys) > 0):
+		return errors.New("only a token that replaces has a name's rights or keys")
 	case label.Set(token.Labels).Check() != nil:
 		return label.Set(token.Labels).Check()
 	}
@@ -134,6 +136,14 @@ type tokenRow struct {
 	lists int
 }
 
+// use counts some joins. A token that keeps its name's rights then has those with which it was used.
+func (r *tokenRow) use(joins *pb.Certified) {
+	r.used += uint64(len(joins.Keys))
+	if keepsRights(r.token) {
+		r.token = withRights(r.token, identity(joins.Terms, r.token.Name))
+	}
+}
+
 func (t *Table) updateToken(id string, update func(*tokenRow)) {
 	_, r, _ := t.tokens.Get(id)
 	update(&r)
@@ -157,7 +167,7 @@ func (t *Table) applyTokens(change *pb.AccessChange) {
 	}
 }
 
-// Token returns the token with an ID, or nil.
+// Token returns the token with an ID, or nil. Its rights are those that it gives now, or has given.
 func (t *Table) Token(id string) *pb.TokenState {
 	_, r, _ := t.tokens.Get(id)
 	if r.token == nil {
@@ -167,8 +177,12 @@ func (t *Table) Token(id string) *pb.TokenState {
 	state := &pb.TokenState{
 		Token: r.token, Used: r.used, Revoked: r.revoked || r.token.Admin != "" && admin.revoked > r.token.AdminEnrolled, EndedByRotation: t.EndedByRotation(id),
 	}
-	if own, _ := t.get(r.token.Name); r.token.Replaces != 0 && r.used == 0 { // Another token, or a readmission, may have come first.
-		state.Revoked = state.Revoked || own.revoked > r.token.Replaces || own.enrolled >= r.token.Replaces
+	if r.token.Replaces != 0 && r.used == 0 {
+		e := t.Lookup(r.token.Name)
+		state.Revoked = state.Revoked || e.overtakes(r.token.Replaces)
+		if keepsRights(r.token) && !state.Revoked {
+			state.Token = withRights(r.token, e.Inheritance())
+		}
 	}
 	return state
 }

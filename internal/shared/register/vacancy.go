@@ -20,7 +20,7 @@ import (
 func (t *Table) CheckVacant(name string, template *pb.Enrolment) error {
 	if other, found := t.namesake("", name); found {
 		state, e := "is in use", t.Lookup(other)
-		if e.Revoked > e.Enrolled {
+		if e.State() != Admitted {
 			state = "has been revoked"
 		}
 		if t.CheckReplaceable(other, math.MaxUint64) == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,14 +136,18 @@ func TestAReplacementWaitsForEveryShard(t *testing.T) {
 	must.Get(n.join(token, "x", "a").wait())
 }
 
+// recordEntry does what enroll does to the register, for a certificate that outlasts any test.
+func (c *cluster) recordEntry(e register.Entry) (status pb.Reply_Status) {
+	e.Expires = time.Unix(4e9, 0)
+	for change := range register.Batches(slices.Values([]register.Entry{e}), register.MaxChange) {
+		status = c.send(adminID, c.a, accessRequest(&pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}})).wait().Status
+	}
+	return status
+}
+
 func TestNoTokenReplacesAnAdmin(t *testing.T) {
 	c := newCluster(t)
-	enroll := func(id pki.Identity) {
-		id.Expires = time.Unix(4e9, 0)
-		for change := range register.Batches(func(yield func(register.Entry) bool) { yield(register.Entry{Identity: id}) }, register.MaxChange) {
-			must.Equal(t, c.send(adminID, c.a, accessRequest(&pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}})).wait().Status, pb.Reply_OK)
-		}
-	}
+	enroll := func(id pki.Identity) { must.Equal(t, c.recordEntry(register.Entry{Identity: id}), pb.Reply_OK) }
 	enroll(aliceID)
 	for name, refusal := range map[string]string{aliceID.Name: "only a client", adminID.Name: "only a client", "nobody": "nothing to replace"} {
 		terms := replacing(name)
@@ -165,6 +170,96 @@ func TestRevokingANameEndsTheTokenThatReplacesIt(t *testing.T) {
 	_, err := c.newNewcomer().join(token, "x").wait()
 	must.Fail(t, err, "needs a new token")
 	must.Equal(t, c.serves(must.Get(c.newNewcomer().join(c.tokenWith(replacing("x")), "x").wait()).Credentials.Identity), true)
+}
+
+// A token that is made in the same second has the number that the revocation takes. The join starts a little earlier each time.
+func TestRevokingANameEndsAKeyThatReplacesItMeanwhile(t *testing.T) {
+	c := newCluster(t)
+	k, joins := c.officer(), 0
+	for i := range 40 {
+		name, n := fmt.Sprint("x", i), c.newNewcomer()
+		c.joinedAs(name)
+		token := c.tokenWith(replacing(name))
+		joining := n.join(token, name)
+		c.RunFor(time.Duration(i) * 3 * time.Millisecond)
+		must.Get(k.revoke(name).wait())
+		if joined, err := joining.wait(); err == nil {
+			joins++
+			must.Equal(t, c.serves(joined.Credentials.Identity), false)
+		}
+		holders := get(k, func(ctx context.Context) ([]admin.Holder, error) { return k.Admin().LookUp(ctx, name) })
+		must.Equal(t, holders[0].Revoked, true)
+	}
+	must.Equal(t, joins > 0, true)
+}
+
+// enrolledAs returns the entry of a client's certificate for a newcomer's key, which follows the name's last revocation.
+func (c *cluster) enrolledAs(name string, n newcomer, read ...string) register.Entry {
+	k := c.officer()
+	id := pki.Identity{Role: pki.Client, Name: name, Read: read, Enrolled: get(k, k.Admin().Revocations)[name], Recorded: true}
+	return register.Entry{Identity: id, Key: pki.HashKey(n.key.Public())}
+}
+
+func TestReadmittingANameEndsTheTokenThatReplacesIt(t *testing.T) {
+	c := newCluster(t)
+	c.joinedAs("x")
+	must.Get(c.officer().revoke("x").wait())
+	token := c.tokenWith(replacing("x"))
+	must.Equal(t, c.recordEntry(c.enrolledAs("x", c.newNewcomer(), "public/")), pb.Reply_OK)
+	_, err := c.newNewcomer().join(token, "x").wait()
+	must.Fail(t, err, "needs a new token")
+}
+
+func TestAReplacementKeepsTheRightsThatItsNameHasByThen(t *testing.T) {
+	c := newCluster(t)
+	old, fresh := c.newNewcomer(), c.newNewcomer()
+	c.recordEntry(c.enrolledAs("x", old, "units/x/"))
+	token := c.tokenWith(replacing("x"))
+	wider := c.enrolledAs("x", old, "later/", "units/x/")
+	must.Equal(t, c.recordEntry(wider), pb.Reply_OK)
+	joined := must.Get(fresh.join(token, "x").wait()).Credentials.Identity
+	must.Equal(t, joined.SameRights(wider.Identity), true)
+
+	// A repeat finds its key, though the name has gained more since.
+	joined.Read = append(joined.Read, "latest/")
+	c.recordEntry(register.Entry{Identity: joined, Token: "token"})
+	must.Equal(t, must.Get(fresh.join(token, "x").wait()).Credentials.Identity.SameRights(wider.Identity), true)
+}
+
+func TestAKeyThatHasEndedIsCertifiedForNoName(t *testing.T) {
+	c := newCluster(t)
+	refuses := func(n newcomer, token, name, why string) {
+		t.Helper()
+		_, err := n.join(token, name).wait()
+		must.Fail(t, err, why)
+	}
+	enrolled, second, third := c.newNewcomer(), c.newNewcomer(), c.newNewcomer()
+	c.recordEntry(c.enrolledAs("x", enrolled, "units/x/"))
+	token := c.tokenWith(replacing("x"))
+	refuses(enrolled, token, "x", "that the token is to end")
+	must.Get(second.join(token, "x").wait())
+	must.Get(third.join(c.tokenWith(replacing("x")), "x").wait())
+	must.Get(c.officer().revoke("x").wait())
+
+	token, forAnyName := c.tokenWith(replacing("x")), c.newToken(1)
+	for _, ended := range []newcomer{enrolled, second, third} {
+		refuses(ended, token, "x", "needs a new key")
+		refuses(ended, forAnyName, "y", "needs a new key")
+		must.Equal(t, c.recordEntry(c.enrolledAs("x", ended, "units/x/")), pb.Reply_INVALID)
+		must.Equal(t, c.recordEntry(c.enrolledAs("y", ended, "units/y/")), pb.Reply_INVALID)
+	}
+	readmitted := c.enrolledAs("x", c.newNewcomer(), "units/x/")
+	must.Equal(t, c.recordEntry(readmitted), pb.Reply_OK)
+	must.Equal(t, c.recordEntry(readmitted), pb.Reply_OK)
+}
+
+func TestATokenRefusesTheOldKeysThatOnlyItsAdminKnowsOf(t *testing.T) {
+	c := newCluster(t)
+	old, terms := c.newNewcomer(), replacing("x")
+	c.recordEntry(register.Entry{Identity: c.enrolledAs("x", old, "units/x/").Identity})
+	terms.OldKeys = append(terms.OldKeys, old.key.Public())
+	_, err := old.join(c.tokenWith(terms), "x").wait()
+	must.Fail(t, err, "that the token is to end")
 }
 
 // restoreUnproven restores a backup with a copy of the access log and no word from the old anchors, and confirms its access.
