@@ -18,7 +18,7 @@ An appliance was enrolled by `request`, and then joined with a replacing token a
 
 The token's text has the number of its revocation. With such a token, `join` takes a profile only if that has the same number, and a key file only if it has made that itself. Until the profile is written, the key file has a second name, by which a repeat knows it.
 
-A program that calls `Join` chooses its own key, and must bring a new one.
+That left a program that calls `Join` free to bring an old key, until [the cluster learned to refuse one](revoked-key-is-certified-again.md).
 
 ## Test
 

@@ -172,25 +172,25 @@ func TestRevokingANameEndsTheTokenThatReplacesIt(t *testing.T) {
 	must.Equal(t, c.serves(must.Get(c.newNewcomer().join(c.tokenWith(replacing("x")), "x").wait()).Credentials.Identity), true)
 }
 
-// A token that is made in the same second has the number that the revocation takes. The join starts a little earlier each time.
+// The admin's process is paused for the length of a join, a little later each time, until the revocation comes first.
+// The names' numbers are ahead of the clock, so the token and the revocation take the same one, as they do within one second.
 func TestRevokingANameEndsAKeyThatReplacesItMeanwhile(t *testing.T) {
 	c := newCluster(t)
-	k, joins := c.officer(), 0
-	for i := range 40 {
-		name, n := fmt.Sprint("x", i), c.newNewcomer()
-		c.joinedAs(name)
+	k := c.officer()
+	for i, refused := 0, error(nil); refused == nil; i++ {
+		name := fmt.Sprint("x", i)
+		c.recordEntry(register.Entry{Identity: pki.Identity{Role: pki.Client, Name: name, Read: []string{object}, Enrolled: 4e9}, Revoked: 4e9})
 		token := c.tokenWith(replacing(name))
-		joining := n.join(token, name)
-		c.RunFor(time.Duration(i) * 3 * time.Millisecond)
-		must.Get(k.revoke(name).wait())
-		if joined, err := joining.wait(); err == nil {
-			joins++
-			must.Equal(t, c.serves(joined.Credentials.Identity), false)
-		}
+		revoking := k.revoke(name)
+		c.RunFor(time.Duration(i) * 500 * time.Microsecond)
+		resume := k.process.Pause()
+		_, refused = c.newNewcomer().join(token, name).wait()
+		resume()
+		must.Get(revoking.wait())
 		holders := get(k, func(ctx context.Context) ([]admin.Holder, error) { return k.Admin().LookUp(ctx, name) })
 		must.Equal(t, holders[0].Revoked, true)
+		must.Equal(t, refused == nil || i > 0 && errors.Is(refused, ledgerlock.ErrDenied), true)
 	}
-	must.Equal(t, joins > 0, true)
 }
 
 // enrolledAs returns the entry of a client's certificate for a newcomer's key, which follows the name's last revocation.
