@@ -17,7 +17,6 @@ type RootKeyStatus struct {
 	// Settled means that no node needs any other key, even to restart.
 	Settled bool `json:"settled"`
 	// Purged means that it is settled, and that every node has purged its data directory of keys that are wrapped under any other.
-	// A purge misses keys that reach a node's log later, and never commit: see docs/known-issues.md.
 	Purged bool           `json:"purged"`
 	Nodes  []NodeRootKeys `json:"nodes"`
 }

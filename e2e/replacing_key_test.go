@@ -64,7 +64,7 @@ func TestAnEnrolmentThatFailsAfterItHasChangedAccessExitsWith4(t *testing.T) {
 	admin.run(ok, "revoke", "a1")
 	check(t, os.MkdirAll(out+".tmp/obstacle", 0o700))
 	readmit := []string{"enroll", "a1", "--readmit", "--write", "a1/", "--out", out}
-	admin.run(unknown, readmit...).says("the register may have this enrolment")
+	admin.run(unknown, readmit...).says("the register may have this change")
 	check(t, os.RemoveAll(out+".tmp"))
 	admin.run(ok, readmit...)
 	newShell(t, out).commits("a1/x")

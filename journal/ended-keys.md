@@ -4,7 +4,7 @@
 
 Independent testing found six bugs around replacing and readmitting a name. Each came from a guess: that `--readmit` meant a new key, that a revocation's number was new, that a readmission had a higher number than a token, that a name with a number was revoked, or that a name's rights stood still while its spare was in the post.
 
-The random test of routine acts had never made a replacing token. With spares, replacements, readmissions and races added, 4 of 6 seeds failed on the old code.
+The random test of routine acts had never made a replacing token. With spares, replacements, readmissions and races added, 4 of 6 seeds failed on the old code. Two of those showed [a seventh bug](bugs/restore-ends-key-for-token-of-former-ca.md).
 
 ## Where the keys are kept
 

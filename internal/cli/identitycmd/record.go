@@ -14,7 +14,7 @@ import (
 
 func RecordCommand() *cobra.Command {
 	cmd := cli.ParentCommand("record", "Check, move or restart the admins' record", recordCheckCommand(), recordMoveCommand(), recordRestartCommand())
-	cmd.Long = `The admins' record lies outside the cluster, in a shared directory or at s3://bucket/prefix. It has every change of access,
+	cmd.Long = `The admins' record lies outside the cluster, in a shared directory or at s3://bucket/prefix. It has every admin's change of access,
 accepted loss and restore, so that a restore undoes none of them. Every admin needs to read and write it, and no node does.
 Never roll it back, and never use a copy of it.
 

@@ -138,18 +138,7 @@ func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
 // Save enrolls a client, and writes its profile. The only file that it replaces is an earlier profile of that client.
 // See also ErrUnfinished.
 func (e *Enrolment) Save(ctx context.Context, name, path string) error {
-	return e.unfinished(e.save(ctx, name, path))
-}
-
-// ErrUnfinished means that an enrolment has failed after the register had taken it, or while it was on its way there.
-var ErrUnfinished = errors.New("the register may have this enrolment, and then enforces its rights and any readmission, so repeat the command")
-
-// unfinished marks the failure of an enrolment that may have changed access.
-func (e *Enrolment) unfinished(failure error) error {
-	if failure != nil && e.Registrar.changed {
-		return fmt.Errorf("%w: %w", ErrUnfinished, failure)
-	}
-	return failure
+	return e.Registrar.unfinished(e.save(ctx, name, path))
 }
 
 func (e *Enrolment) save(ctx context.Context, name, path string) error {

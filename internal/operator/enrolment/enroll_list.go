@@ -18,7 +18,7 @@ const profileSuffix = ".toml"
 // It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
 // See also ErrUnfinished.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
-	return e.unfinished(e.saveAll(ctx, names, dir, progress))
+	return e.Registrar.unfinished(e.saveAll(ctx, names, dir, progress))
 }
 
 func (e *Enrolment) saveAll(ctx context.Context, names []string, dir string, progress *Progress) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -25,8 +26,8 @@ func (r *Registrar) renewable(ca *pki.CA, der []byte) (*pki.Credentials, error) 
 	if id.Role == pki.Node || id.Role == pki.Signer {
 		return nil, fmt.Errorf("a new certificate for %s would shut out the former CA's clients: keys ca retire makes it", id)
 	}
-	if r.ClusterIsDown {
-		return nil, fmt.Errorf("the certificate of %s is from a CA that has been replaced, so only the running cluster can bear it out", id)
+	if err := r.reach(); err != nil {
+		return nil, fmt.Errorf("the certificate of %s is from a CA that has been replaced, so only the running cluster can bear it out: %w", id, err)
 	}
 	all, err := r.whole()
 	if err != nil {
@@ -74,6 +75,7 @@ func (r *Registrar) vouch(ctx context.Context, certificates []Issued) error {
 	for _, call := range calls {
 		err := r.bounded(ctx, func(ctx context.Context) error {
 			_, err := r.pool.AskAccess(ctx, call)
+			r.changed = r.changed || !link.IsRefusal(err)
 			return err
 		})
 		if err != nil {

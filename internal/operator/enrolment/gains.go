@@ -3,6 +3,7 @@ package enrolment
 import (
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -12,14 +13,11 @@ import (
 
 // renewWithGains is pki.Issuer.Renew with such rights.
 func (r *Registrar) renewWithGains(issuer *pki.Issuer, old *pki.Credentials, now, expires time.Time) (*pki.Credentials, error) {
-	if old.Identity.Revocable() && !r.ClusterIsDown {
-		disowned, err := r.disowned()
-		if err != nil {
-			return nil, err
-		}
-		issuer = &pki.Issuer{CA: issuer.CA, Key: issuer.Key, Restore: issuer.Restore, Disowned: disowned}
+	if !old.Identity.Revocable() || r.reach() != nil {
+		return issuer.Renew(old, now, expires)
 	}
-	if id := old.Identity; id.Role == pki.Client && !id.NoRenewal && !r.ClusterIsDown {
+	issuer = &pki.Issuer{CA: issuer.CA, Key: issuer.Key, Restore: issuer.Restore, Disowned: r.cluster.Value(pb.DisownedValue)}
+	if id := old.Identity; id.Role == pki.Client && !id.NoRenewal {
 		all, err := r.whole()
 		if err != nil {
 			return nil, err

@@ -58,9 +58,6 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 	if err := e.checkNotEnded(p, old); err != nil {
 		return err
 	}
-	if err := e.Registrar.known.CheckKey(id.Name, id.Enrolled, entryOf(p.Credentials).Key); err != nil {
-		return err
-	}
 	if entry := e.Registrar.entry(id.Name); entry.Token != "" && !e.revoked(entry.Identity) && (!e.Joined || id.Role != pki.Client) {
 		return fmt.Errorf("%q has joined with token %s, and whoever did that would get these rights too. If that is meant, add --joined, "+
 			"which needs a client's role. Otherwise revoke the name first, and then enroll it with --readmit", id.Name, entry.Token)
@@ -69,15 +66,18 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 	if old != nil {
 		stands = e.revoked(old.Credentials.Identity)
 	}
-	if stands && old != nil && pki.SameKey(old.Credentials.Certificate.PublicKey, p.Credentials.Certificate.PublicKey) {
-		return fmt.Errorf("%q needs a new key, since its request has that of its revoked profile", id.Name)
-	}
 	switch {
 	case e.Readmit:
 	case e.Request != "" && number != 0:
 		return fmt.Errorf("%q has been revoked: make sure that its request is for a new key, and then add --readmit", id.Name)
 	case stands:
 		return fmt.Errorf("%q has been revoked: leave it out, or add --readmit to let it back in", id.Name)
+	}
+	if stands && old != nil && pki.SameKey(old.Credentials.Certificate.PublicKey, p.Credentials.Certificate.PublicKey) {
+		return fmt.Errorf("%q needs a new key, since its request has that of its revoked profile", id.Name)
+	}
+	if err := e.Registrar.known.CheckKey(id.Name, id.Enrolled, entryOf(p.Credentials).Key); err != nil {
+		return err
 	}
 	var earlier []pki.Identity
 	if entry := e.Registrar.entry(id.Name); entry.Role != "" {

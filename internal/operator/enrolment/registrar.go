@@ -1,7 +1,9 @@
 package enrolment
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,7 +23,7 @@ const namesAtOnce = 5000
 
 // Registrar enters certificates in the running cluster's register, and in the admins' record, before anyone has them.
 type Registrar struct {
-	// ClusterIsDown makes Renew do without the register, and so change nothing but dates.
+	// ClusterIsDown spares Renew the wait for a cluster that is known not to answer.
 	ClusterIsDown bool
 
 	admin   *profile.Profile
@@ -32,12 +34,12 @@ type Registrar struct {
 
 	cluster *pb.ClusterMap  // This is nil until connect has succeeded.
 	known   *register.Table // This has what the register says of the names that have been looked up.
-	// changed says that the register has taken some entries, or may have.
+	// changed says that the register has taken a change, or may have.
 	changed bool
 	// whole reads all of the register, at most once. Any goroutine may call it.
 	whole func() (*register.Table, error)
-	// disowned does the same for the map's signed names of disowned nodes.
-	disowned func() ([]byte, error)
+	// reach calls connect for Renew, at most once, and returns its error. Any goroutine may call it.
+	reach func() error
 }
 
 // NewRegistrar uses no network yet. The context and the time-out, which is for each step, bound its reading of the whole register.
@@ -45,11 +47,24 @@ type Registrar struct {
 func NewRegistrar(ctx context.Context, admin *profile.Profile, timeout time.Duration, note func(format string, args ...any)) *Registrar {
 	r := &Registrar{admin: admin, notes: Notes{admin}, pool: setup.Connect(admin), timeout: timeout, note: note, known: register.NewTable()}
 	r.whole = sync.OnceValues(func() (*register.Table, error) { return r.readWhole(ctx) })
-	r.disowned = sync.OnceValues(func() ([]byte, error) {
-		err := r.connect(ctx)
-		return r.cluster.Value(pb.DisownedValue), err
+	r.reach = sync.OnceValue(func() error {
+		if r.ClusterIsDown {
+			return errors.New("no node listens, or the admin's certificate has expired")
+		}
+		return r.connect(ctx)
 	})
 	return r
+}
+
+// ErrUnfinished means that a command has failed after the register had taken its change, or while that was on its way there.
+var ErrUnfinished = errors.New("the register may have this change, and then enforces it, so repeat the command")
+
+// unfinished marks the failure of a command that may have changed access.
+func (r *Registrar) unfinished(failure error) error {
+	if failure != nil && r.changed {
+		return fmt.Errorf("%w: %w", ErrUnfinished, failure)
+	}
+	return failure
 }
 
 // Close ends its connections.
@@ -202,9 +217,11 @@ func (r *Registrar) renewed(ctx context.Context, certificates []pki.Identity) er
 	if len(certificates) == 0 {
 		return nil
 	}
-	if r.ClusterIsDown {
-		r.note("the cluster can't be asked, so these certificates get no rights that their names have gained, and its register keeps their old expiry. " +
-			"To mend that, renew them again while it runs")
+	if err := r.reach(); link.IsRefusal(err) {
+		return err
+	} else if err != nil {
+		r.note("the cluster can't be asked, or its record can't, so these certificates get no rights that their names have gained, and its register keeps their old expiry. "+
+			"To mend that, renew them again later. The cause: %v", cmp.Or(errors.Unwrap(err), err))
 		return nil
 	}
 	names := make([]string, len(certificates))

@@ -73,7 +73,8 @@ func machineCertificates(home string) []string {
 // It passes over the profiles of clients that have joined, unless there are no other files.
 // If term is 0, each lasts as long as the one that it replaces. It returns when the first expires.
 //
-// A client's renewal asks the cluster, which can't answer once its machines' certificates have expired. So those go ahead by themselves.
+// A client's renewal asks the cluster, and changes only dates if that fails.
+// The cluster can't answer once its machines' certificates have expired. So those go ahead by themselves.
 func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duration, progress *Progress) (first time.Time, _ error) {
 	if urgent := machinesExpiring(files, time.Now().Add(r.timeout)); !r.ClusterIsDown && len(urgent) > 0 && len(urgent) < len(files) {
 		if _, err := r.renewAll(ctx, urgent, term, new(Progress)); err != nil {
@@ -81,7 +82,8 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 		}
 		r.note("the machines' certificates that had run out, or nearly, have been renewed first. If those files are copies, put them back now")
 	}
-	return r.renewAll(ctx, files, term, progress)
+	first, err := r.renewAll(ctx, files, term, progress)
+	return first, r.unfinished(err)
 }
 
 // machinesExpiring returns those files that hold a machine's certificate which expires before a time.
@@ -104,7 +106,7 @@ func (r *Registrar) renewAll(ctx context.Context, files []string, term time.Dura
 		return first, err
 	}
 	now, renewed := time.Now().UTC().Truncate(time.Second), make([]pki.Identity, len(files))
-	issued, moved := make([]Issued, len(files)), make([]Issued, len(files))
+	issued := make([]Issued, len(files))
 	err = writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
 		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
 			if !isMachines(files[i]) {
@@ -123,9 +125,6 @@ func (r *Registrar) renewAll(ctx context.Context, files []string, term time.Dura
 				c, err := r.renewWithGains(issuer, old, now, now.Add(cmp.Or(term, old.Term())))
 				if err == nil {
 					renewed[i], issued[i] = c.Identity, issuedOf(c)
-					if issuer.CA.FormerIssued(old.Certificate) {
-						moved[i] = issued[i]
-					}
 				}
 				return c, err
 			})
@@ -144,10 +143,10 @@ func (r *Registrar) renewAll(ctx context.Context, files []string, term time.Dura
 		}
 		first = slices.MinFunc(renewed, func(a, b pki.Identity) int { return a.Expires.Compare(b.Expires) }).Expires
 		r.noteIssued(ctx, issued...)
-		if err := r.renewed(ctx, renewed); err != nil {
+		if err := r.renewed(ctx, renewed); err != nil || len(issued) == 0 || r.reach() != nil {
 			return err
 		}
-		return r.vouch(ctx, moved)
+		return r.vouch(ctx, issued)
 	})
 	return first, err
 }

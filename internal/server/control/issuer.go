@@ -42,7 +42,8 @@ func Screen(state *pb.ControlState, call *pb.ControlCall, rows func(number uint6
 		if c.Joins && (unseen.Used(c.Token) >= asked.UsesLeft[i] || unseen.CheckVacant(c.Terms.Names[0], c.Terms) != nil) {
 			continue
 		}
-		if register.Replaced(c) != nil && unseen.LatestMillis() > c.ReplacesUntilMs {
+		rotated := state.Map.LevelInUse() >= pb.Level5 && unseen.HasFormerClients()
+		if register.Replaced(c) != nil && (unseen.LatestMillis() > c.ReplacesUntilMs || rotated) {
 			continue
 		}
 		unseen.Apply(&pb.AccessChange{Certified: []*pb.Certified{c}})

@@ -3,6 +3,7 @@ package control_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -30,5 +31,19 @@ func TestAJoinIsLeftOutIfAChangeThatItsNodeLackedBearsOnIt(t *testing.T) {
 		call := &pb.ControlCall{Issuer: &pb.IssuerChange{Seen: 7, Certified: joins("x1", "token", "fleet/{name}/"), UsesLeft: []uint64{1}}}
 		screened := must.Get(control.Screen(state, call, func(uint64) ([]byte, error) { return unseen.MarshalVT() }))
 		must.Equal(t, fmt.Sprint(what, len(screened.Issuer.Certified) == 1), fmt.Sprint(what, what == "nothing"))
+	}
+}
+
+// A restore takes a new CA's list for proof that no token has replaced a name since.
+func TestAReplacementIsLeftOutOnceANewCAHasEndedItsToken(t *testing.T) {
+	list := register.ListClients(must.Get(pki.NewIssuer(time.Now())), nil)[0]
+	terms := register.Template(pki.Identity{Write: []string{"fleet/{name}/"}})
+	terms.Names = []string{"x"}
+	replaces := []*pb.Certified{{Terms: terms, Keys: [][]byte{make([]byte, 16)}, Token: "token", Joins: true, ReplacesUntilMs: 1}}
+	for level, kept := range map[uint32]int{pb.Level4: 1, pb.Level5: 0} {
+		state := &pb.ControlState{Map: &pb.ClusterMap{Access: &pb.AccessState{Number: 8}, Values: pb.LevelValues(level)}}
+		call := &pb.ControlCall{Issuer: &pb.IssuerChange{Seen: 7, Certified: replaces, UsesLeft: []uint64{1}}}
+		screened := must.Get(control.Screen(state, call, func(uint64) ([]byte, error) { return list.MarshalVT() }))
+		must.Equal(t, len(screened.Issuer.Certified), kept)
 	}
 }

@@ -32,6 +32,8 @@ const (
 	// Level5 came with release 0.7. It adds:
 	//   - the values by which a restore puts verdicts in doubt (store/doubts.go).
 	//   - the restating of openers. A shard with a hole or a forked cut in its past restates itself once more (ledger/legacy.go).
+	//   - enrolled keys in the access log (register/keys.go), and tokens that give a name the rights that it has by then (register/replace.go).
+	//   - the refusal of a replacing join that was judged before a new CA's list (control/issuer.go).
 	Level5 = 5
 
 	// Level is this build's.

@@ -92,6 +92,9 @@ func (t *Table) Replaced(ca *pki.CA) bool {
 	return known || !ca.ListsClients // Any other is newer than the log.
 }
 
+// HasFormerClients reports whether the table has a part of any CA's list.
+func (t *Table) HasFormerClients() bool { return len(t.former) > 0 }
+
 // FormerClient reports whether a CA lists a key, and whether the table has all of that CA's list.
 func (t *Table) FormerClient(ca ed25519.PublicKey, key pki.ClientKey) (listed, whole bool) {
 	for _, part := range t.former {

@@ -18,8 +18,9 @@ import (
 //
 // No admin sees that change, so the admins' record may lack it. The record does have the token.
 //
-// Invariant: no use follows a change that has ended the token: its revocation, its admin's or its name's, or any change dated after its
-// expiry. So a log with none of those, and no use, can't tell whether the old keys have ended. A restore from it ends them.
+// Invariant: no use follows a change that has ended the token: its revocation, its admin's or its name's, a new CA's list,
+// or any change dated after its expiry.
+// So a log with none of those, and no use, can't tell whether the old keys have ended. A restore from it ends them.
 
 // openReplacement is a token that replaces a name, and that has neither been used nor lapsed.
 type openReplacement struct{ name, token string }
@@ -156,7 +157,7 @@ func (t *Table) MayBeReplaced() iter.Seq[Entry] {
 	var all []Entry
 	for o := range t.open.Ascend(btreemap.Min[openReplacement](), btreemap.Max[openReplacement]()) {
 		state, e := t.Token(o.token), t.Lookup(o.name)
-		if number := state.Token.Replaces; !state.Revoked && number > e.Revoked && (e.Role == "" || e.Role == pki.Client) {
+		if number := state.Token.Replaces; !state.Revoked && !state.EndedByRotation && number > e.Revoked && (e.Role == "" || e.Role == pki.Client) {
 			if len(all) == 0 || all[len(all)-1].Name != o.name {
 				all = append(all, Named(o.name))
 			}

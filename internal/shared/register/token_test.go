@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -76,4 +77,13 @@ func BenchmarkAMillionJoins(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestATokenThatHasEndedWithItsCAMayHaveReplacedNobody(t *testing.T) {
+	table, token := NewTable(), tokenFor("a/")
+	token.Name, token.Replaces = "a", 1
+	table.Apply(&pb.AccessChange{Token: token})
+	must.Equal(t, len(table.EndReplaced()), 1)
+	table.Apply(ListClients(must.Get(pki.NewIssuer(time.Now())), nil)[0])
+	must.Equal(t, len(table.EndReplaced()), 0)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -339,6 +340,31 @@ func TestARestoreKeepsTheOldKeyIfItsLogShowsThatNoTokenReplacedIt(t *testing.T) 
 	})
 	c.restoreUnproven(d, b, c.accessLog())
 	must.Equal(t, c.serves(old), true)
+}
+
+func TestARestoreKeepsTheKeyThatAnUnusedTokenWasToReplace(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	_, old := c.joinedAs("x")
+	c.tokenWith(replacing("x"))
+	d := c.newDesk()
+	c.restoreUnproven(d, d.backUp(false), c.accessLog())
+	var broken error
+	if !c.serves(old) {
+		broken = errors.New("the key has ended, though nobody has used the token")
+	}
+	known.Issue(t, "unused-token-ends-healthy-key", broken)
+}
+
+func TestATokenRefusesAnOldKeyThatNobodyHasRecorded(t *testing.T) {
+	c := newCluster(t)
+	old := c.newNewcomer()
+	c.recordEntry(register.Entry{Identity: c.enrolledAs("x", old, "units/x/").Identity}) // Release 0.6 recorded no key.
+	var broken error
+	if _, err := old.join(c.tokenWith(replacing("x")), "x").wait(); err == nil {
+		broken = errors.New("the replaced key has a new certificate")
+	}
+	known.Issue(t, "unrecorded-key-is-certified-again", broken)
 }
 
 // failingRecord is a record that can't be written. It calls a function first.
