@@ -304,7 +304,7 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, re
 	if err == nil && read.From > 1 && len(p.receipts) == 0 {
 		err = k.brokenChain(Version(read.From))
 	}
-	if errors.Is(err, ErrBadProof) || errors.Is(err, ErrRolledBack) {
+	if errors.Is(err, ErrBadProof) || errors.Is(err, ErrRolledBack) || errors.Is(err, ErrDamaged) { // Only a doubtful head withholds its receipts too.
 		return fleet.Page{Problem: err}, nil
 	} else if err != nil {
 		return fleet.Page{}, err

@@ -24,4 +24,4 @@ A source waits four time-outs longer for each placeholder that it has sent. The 
 
 ## Cost
 
-An asker that hangs with its connection open holds a snapshot of a damaged store for that much longer. The command still makes a connection for each chunk, so a distant admin's backup of such a shard is slow.
+An asker that hangs with its connection open holds a snapshot of a damaged store for that much longer. The command now [keeps its connections](salvage-times-out-while-mending.md), but each chunk takes a round trip.

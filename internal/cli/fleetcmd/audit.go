@@ -98,9 +98,13 @@ func runAudit(c *cli.Invocation, plan ledgerlock.Audit, run func(ledgerlock.Audi
 		result = "unfinished"
 	}
 	summary := struct {
-		Result string `json:"result"`
+		Result   string `json:"result"`
+		Finished bool   `json:"finished"`
 		ledgerlock.AuditCounts
-	}{result, n}
+	}{result, err == nil, n}
+	if n.Findings > 0 && err != nil {
+		result += " and unfinished"
+	}
 	text := fmt.Sprintf("%s: %s, %s, %s",
 		result, cli.Plural(n.Objects, "object"), cli.VersionsChecked(n.Versions, n.Opened, n.Dropped), cli.Plural(n.Findings, "finding"))
 	if unopened := n.Versions - n.Opened; result == "sound" && unopened > 0 {

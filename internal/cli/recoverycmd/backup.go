@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -193,7 +194,12 @@ that was given before the command began. Contents stay sealed: keep the root key
 			return cli.UsageErrorf("--removed needs --salvage")
 		}
 		return withRescue(f, cmd, func(c *cli.Invocation, admin *rescue.Admin) error {
-			dir, err := cli.NewBackupAt(c.Ctx, args[0], f.Timeout)
+			uploads := place.WithUploadProgress(c.Ctx, func() {
+				if !admin.Repeating() {
+					c.Timer.Reset(f.Timeout)
+				}
+			})
+			dir, err := cli.NewBackupAt(uploads, args[0], f.Timeout)
 			if err != nil {
 				return err
 			}

@@ -34,7 +34,7 @@ type AuditCounts struct{ Objects, Versions, Opened, Dropped, Findings int }
 
 // Page is a part of an object's history, whose proofs have been verified.
 type Page struct {
-	// Problem is set, and nothing else, if the answer itself breaks a promise.
+	// Problem is set, and nothing else, if the answer itself breaks a promise, or the shard can't vouch for the head.
 	Problem error
 	// State is that of the head. Horizon has no statement unless a retention has dropped the version that was asked for.
 	State, Horizon      Fact

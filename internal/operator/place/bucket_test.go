@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,15 @@ func once(fault objects.Fault) func(*http.Request) objects.Fault {
 		}
 		return fault
 	}
+}
+
+// A command's time-out goes by this while its writer waits for a slow link.
+func TestAnUploadReportsProgressWithinEachPart(t *testing.T) {
+	t.Parallel()
+	var reports atomic.Int64
+	ctx := place.WithUploadProgress(t.Context(), func() { reports.Add(1) })
+	must.Do(blob.Put(ctx, must.Get(objects.S3For(t).Open("p")), "large", random(severalParts)))
+	must.Equal(t, reports.Load() >= severalParts>>20, true)
 }
 
 func TestEveryRequestMayFailOnce(t *testing.T) {

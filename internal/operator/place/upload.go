@@ -146,7 +146,7 @@ func (u *upload) sendPart() (err error) {
 	u.parts = append(u.parts, part)
 	u.sending.Go(func() error {
 		defer u.uploads.Release(1)
-		sent, err := u.client.PutObjectPart(u.ctx, u.name, u.key(), u.id, part.PartNumber, newBody(data), int64(len(data)),
+		sent, err := u.client.PutObjectPart(u.ctx, u.name, u.key(), u.id, part.PartNumber, u.newBody(data), int64(len(data)),
 			minio.PutObjectPartOptions{Md5Base64: contentMD5(data), DisableContentSha256: true})
 		if part.ETag = sent.ETag; err != nil {
 			u.cancel(err)
@@ -200,7 +200,7 @@ func (u *upload) complete() error {
 	if u.id == "" {
 		options := u.options()
 		options.SetMatchETagExcept("*")
-		_, err := u.client.PutObject(u.ctx, u.name, u.key(), newBody(u.pending), int64(len(u.pending)), contentMD5(u.pending), "", options)
+		_, err := u.client.PutObject(u.ctx, u.name, u.key(), u.newBody(u.pending), int64(len(u.pending)), contentMD5(u.pending), "", options)
 		return err
 	}
 	var unsent error
@@ -235,13 +235,28 @@ func (u *upload) close() {
 type body struct {
 	mu     sync.Mutex
 	reader *bytes.Reader
+	moved  func() // This may be nil.
 }
 
-func newBody(data []byte) *body { return &body{reader: bytes.NewReader(data)} }
+type progressKey struct{}
+
+// WithUploadProgress has the uploads under a context call a function whenever they have sent more, from any goroutine.
+// On a slow link, a writer may wait for minutes while they do.
+func WithUploadProgress(ctx context.Context, moved func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, moved)
+}
+
+func (u *upload) newBody(data []byte) *body {
+	moved, _ := u.ctx.Value(progressKey{}).(func())
+	return &body{reader: bytes.NewReader(data), moved: moved}
+}
 
 func (b *body) Read(p []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.moved != nil {
+		b.moved()
+	}
 	return b.reader.Read(p)
 }
 

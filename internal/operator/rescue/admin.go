@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -59,6 +60,8 @@ type Admin struct {
 	// vouched has the nodes of whose anchors most were warm when they were asked.
 	vouched map[uint32]bool
 	traffic *traffic // This is set during a backup.
+	// repeating is set from a frame of a copy that has begun too often, until a frame of any other.
+	repeating *atomic.Bool
 }
 
 // New returns an admin, which must be closed.
@@ -69,7 +72,7 @@ func New(c Config) *Admin {
 	if c.OnPool != nil {
 		c.OnPool(pool)
 	}
-	return &Admin{Config: c, dialer: dialer, unreached: map[uint32]error{}, pool: pool}
+	return &Admin{Config: c, dialer: dialer, unreached: map[uint32]error{}, pool: pool, repeating: new(atomic.Bool)}
 }
 
 // fork returns an admin for another goroutine, which starts from what this one knows. Forks that run together must share the lock.
@@ -83,6 +86,9 @@ func (a *Admin) fork(progress *sync.Mutex) *Admin {
 	}
 	return &forked
 }
+
+// Repeating reports whether a backup only copies the same again and again, which is no progress. Any goroutine may call it.
+func (a *Admin) Repeating() bool { return a.repeating.Load() }
 
 // Close ends its connections.
 func (a *Admin) Close() { a.pool.Close() }
@@ -154,6 +160,8 @@ type peer struct {
 	hello *pb.Hello
 	alive func()
 	close func()
+	// receiving is set while the admin waits for a frame.
+	receiving atomic.Bool
 }
 
 func (a *Admin) dial(ctx context.Context, node *pb.NodeInfo, purpose pb.Hello_Purpose) (*peer, error) {
@@ -175,6 +183,24 @@ func (a *Admin) dial(ctx context.Context, node *pb.NodeInfo, purpose pb.Hello_Pu
 }
 
 func (p *peer) receive(m transport.Incoming) error {
+	p.receiving.Store(true)
+	defer p.receiving.Store(false)
 	p.alive()
 	return p.Receive(m, transport.MaxFrame)
+}
+
+// keepOpen has both ends of a transfer wait while the admin is busy with a frame, as when its bucket is slow. It ends with the connection.
+// A node still gives up on an admin that has stopped, and the admin on a node that leaves it waiting.
+func (a *Admin) keepOpen(ctx context.Context, p *peer, log *pb.Offer) {
+	heartbeats, period := log.Heartbeats, a.election
+	a.Runtime.Go(func() {
+		for host.Sleep(ctx, a.Runtime, period) && p.Err() == nil {
+			if !p.receiving.Load() {
+				p.alive()
+			}
+			if heartbeats {
+				p.Send(new(pb.TransferRequest))
+			}
+		}
+	})
 }

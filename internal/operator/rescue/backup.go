@@ -280,6 +280,9 @@ func (a *Admin) ask(ctx context.Context, node *pb.NodeInfo, request *pb.Transfer
 		p.close()
 		return nil, nil, err
 	}
+	if request.Heartbeats {
+		a.keepOpen(ctx, p, frame.Offer)
+	}
 	return p, frame.Offer, nil
 }
 

@@ -64,6 +64,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if source.Bequest {
 		request = asHeir(request, part.Shard)
 	}
+	request.Heartbeats = true
 	first, log, err := c.ask(ctx, source.node, request)
 	if err != nil {
 		return nil, source.failed(err)
@@ -71,6 +72,9 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log, heads: end.heads, lentTo: c.lentTo, scavenges: c.holesBeyond != nil}
 	p.lenders = slices.DeleteFunc(slices.Clone(c.lenders), func(o offer) bool { return o == source })
 	defer func() { p.close() }()
+	if others != nil {
+		defer others.hangUp()
+	}
 	if log.Commit < committed {
 		return nil, source.failed(errors.New("it is behind"))
 	}
@@ -150,7 +154,6 @@ func (r *reception) receive(ctx context.Context, frame *pb.Transfer) error {
 		return r.source.failed(errors.New("its store is damaged"))
 	case r.others != nil:
 		r.others.mend(ctx, frame.Rows)
-		r.stream.alive()
 	}
 	frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > r.commit })
 	for _, row := range frame.Rows {
@@ -164,7 +167,9 @@ func (r *reception) receive(ctx context.Context, frame *pb.Transfer) error {
 		host.Sleep(ctx, r.Runtime, rest)
 	}
 	// Copying the same again and again must not put off the time-out for ever.
-	if r.begun[r.source.String()] <= silentLooks || r.others != nil {
+	repeating := r.begun[r.source.String()] > silentLooks && r.others == nil
+	r.repeating.Store(repeating)
+	if !repeating {
 		r.Progress(r.traffic.String())
 	}
 	return nil

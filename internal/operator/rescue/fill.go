@@ -78,6 +78,7 @@ func (c *copier) searchAncestor(ctx context.Context, now view, ancestor *pb.Shar
 				break
 			}
 		}
+		m.hangUp()
 	}
 	if unread = append(c.unopened(now, ancestor, copies), m.silent...); len(f.found) < len(gaps) {
 		unread = append(unread, c.searchLogs(ctx, ancestor.Id, copies, gaps, f)...)

@@ -20,7 +20,13 @@ type mender struct {
 	others []offer               // These peers still answer.
 	silent []string              // These have failed to send some contents, each for the first reason given.
 	failed map[offer]bool        // These are the copies that silent names for such a failure.
+	open   []lender              // These connections stay until hangUp, since a handshake costs far more than a chunk.
 	lacks  bool                  // Some contents were found nowhere.
+}
+
+type lender struct {
+	offer
+	*peer
 }
 
 func (a *Admin) newMender(v view, shard uint32, copies []offer, source offer) *mender {
@@ -98,14 +104,34 @@ func (m *mender) stillOffers(ctx context.Context, from offer) bool {
 }
 
 func (m *mender) fetch(ctx context.Context, from offer, chunk store.Chunk) ([]*pb.Transfer_Row, error) {
+	ask := func(p *peer) ([]*pb.Transfer_Row, error) {
+		m.Progress(fmt.Sprintf("shard %d: asking %s for damaged contents", m.shard, from))
+		p.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: m.shard}, Chunk: uint64(chunk), Aside: from.Aside})
+		var frame pb.Transfer
+		if err := p.receive(&frame); err != nil {
+			p.close()
+			return nil, err
+		}
+		m.open = append(m.open, lender{from, p})
+		return frame.Rows, nil
+	}
+	if i := slices.IndexFunc(m.open, func(l lender) bool { return l.offer == from }); i >= 0 {
+		p := m.open[i].peer
+		m.open = slices.Delete(m.open, i, i+1)
+		if rows, err := ask(p); err == nil { // The node may have waited too long, or answer only once, as release 0.6 does.
+			return rows, nil
+		}
+	}
 	p, err := m.dial(ctx, from.node, pb.Hello_TRANSFER)
 	if err != nil {
 		return nil, err
 	}
-	defer p.close()
-	m.Progress(fmt.Sprintf("shard %d: asking %s for damaged contents", m.shard, from))
-	p.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: m.shard}, Chunk: uint64(chunk), Aside: from.Aside})
-	var frame pb.Transfer
-	err = p.receive(&frame)
-	return frame.Rows, err
+	return ask(p)
+}
+
+func (m *mender) hangUp() {
+	for _, l := range m.open {
+		l.close()
+	}
+	m.open = nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/scrub"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -20,8 +21,15 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	defer stop()
 	pacer := r.newSourcePacer(request)
 	defer pacer.job.End()
-	timeout := sourceTimeout
+	timeout, finish := sourceTimeout, func(frame *pb.Transfer) error { return sendLast(conn, frame) }
 	send := func(frame *pb.Transfer) error {
+		if frame.End || frame.Damaged {
+			return finish(frame)
+		}
+		if frame.Offer != nil && request.Heartbeats && !request.Scavenge && !request.Pieces && conn.Peer().Role == pki.Admin {
+			frame.Offer.Heartbeats = true
+			finish = r.takeHeartbeats(conn, progress)
+		}
 		defer pacer.begin()
 		for _, row := range frame.Rows {
 			if _, lost := store.Lost(row); lost {
@@ -43,9 +51,9 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 		if conn.Peer().Role == pki.Admin {
 			defer func() { r.salvagedUntil.Store(int64(r.elections(scrub.ServingGrace))) }()
 		}
-		return r.serveQuarantined(ctx, conn, request, pacer, send)
+		return r.serveQuarantined(ctx, conn, request, pacer, progress, send)
 	case request.Chunk != 0:
-		return sendLast(conn, r.Contents(ctx, request))
+		return serveChunks(conn, request, progress, func(next *pb.TransferRequest) *pb.Transfer { return r.Contents(ctx, next) })
 	case request.Pieces:
 		return r.servePieces(conn, request, send)
 	}
@@ -55,7 +63,38 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	return r.serveCut(ctx, conn, request, r.store.Load(), &r.tail, pacer, send)
 }
 
-// serveCut sends a store, and the entries of a log that follow it.
+// takeHeartbeats keeps a transfer going for as long as its asker sends them. The result takes the place of sendLast.
+func (r *Replica) takeHeartbeats(conn *transport.Conn, progress func(elections int)) (finish func(*pb.Transfer) error) {
+	listener := host.NewGroup(r.Runtime)
+	listener.Go(func() { // This ends with the connection.
+		for conn.Receive(new(pb.TransferRequest), 0) == nil {
+			progress(sourceTimeout)
+		}
+	})
+	return func(last *pb.Transfer) error {
+		conn.Send(last)
+		listener.Wait()
+		return nil
+	}
+}
+
+// serveChunks answers a request for a chunk, and then each further one that differs only in its chunk.
+func serveChunks(conn *transport.Conn, first *pb.TransferRequest, progress func(elections int), contents func(*pb.TransferRequest) *pb.Transfer) error {
+	for request := first.CloneVT(); ; {
+		progress(sourceTimeout)
+		conn.Send(contents(request))
+		next := new(pb.TransferRequest)
+		if conn.Receive(next, transport.MaxRequest) != nil {
+			return nil // The asker has hung up.
+		}
+		request.Chunk = next.Chunk
+		if next.Chunk == 0 || !next.EqualVT(request) {
+			return transport.ErrProtocol
+		}
+	}
+}
+
+// serveCut sends a store, and the entries of a log that follow it. Send waits for the asker to hang up after a last frame.
 func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, s *store.Store, t *tail, pacer *sourcePacer, send func(*pb.Transfer) error) error {
 	if patch := request.Progress.GetPatch(); patch != nil {
 		return servePatch(conn, patch, s)
@@ -95,11 +134,11 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 				frame.Rows, frame.Progress = append(frame.Rows, rows...), snapshot.Progress()
 			}
 			if conn.Peer().Role == pki.Node && r.Scrubber.OwesAny(frame.Rows) {
-				return sendLast(conn, &pb.Transfer{Damaged: true})
+				return send(&pb.Transfer{Damaged: true})
 			}
 			store.Disinherit(frame.Rows, r.shard)
 			if frame.Damaged = failure != nil; frame.Damaged {
-				return errors.Join(failure, sendLast(conn, frame))
+				return errors.Join(failure, send(frame))
 			}
 			err = send(frame)
 		}
@@ -110,7 +149,7 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 	if err != nil {
 		return err
 	}
-	return sendLast(conn, &pb.Transfer{End: true})
+	return send(&pb.Transfer{End: true})
 }
 
 func sendEntries(entries []*raftpb.Entry, send func(*pb.Transfer) error) (err error) {
@@ -150,7 +189,8 @@ func offerToChild(cut *store.Cut) *pb.Offer {
 }
 
 // serveQuarantined is Serve for a store that has been quarantined. If there is none with that number, it sends nothing.
-func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, pacer *sourcePacer, send func(*pb.Transfer) error) error {
+func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, pacer *sourcePacer,
+	progress func(elections int), send func(*pb.Transfer) error) error {
 	quarantined, err := store.Quarantined(r.Store)
 	number := int(request.Aside)
 	if r.former != nil && number >= pb.FirstKept { // It is ServeKept's.
@@ -168,7 +208,7 @@ func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, re
 	}
 	defer s.Close()
 	if request.Chunk != 0 {
-		return sendLast(conn, r.contentsIn(s, store.Chunk(request.Chunk)))
+		return serveChunks(conn, request, progress, func(next *pb.TransferRequest) *pb.Transfer { return r.contentsIn(s, store.Chunk(next.Chunk)) })
 	}
 	log := &r.tail
 	if state, entries, ok := r.pieceTogether(s.Stored()); ok {

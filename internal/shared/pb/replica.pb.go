@@ -617,6 +617,7 @@ type TransferRequest struct {
 	Aside         uint32     `protobuf:"varint,112,opt,name=aside,proto3" json:"aside,omitempty"`                             // if set, the store is the one that the source has put aside with this number, from 1
 	OwnRate       bool       `protobuf:"varint,540,opt,name=own_rate,json=ownRate,proto3" json:"own_rate,omitempty"`          // the asker, a backup, limits its rate by how fast it reads
 	Check         uint64     `protobuf:"fixed64,581,opt,name=check,proto3" json:"check,omitempty"`                            // unless 0, the replica only begins this check of its store
+	Heartbeats    bool       `protobuf:"varint,600,opt,name=heartbeats,proto3" json:"heartbeats,omitempty"`                   // the asker, a backup, offers to send an empty frame now and then, so that the source waits however slowly it reads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +743,13 @@ func (x *TransferRequest) GetCheck() uint64 {
 	return 0
 }
 
+func (x *TransferRequest) GetHeartbeats() bool {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return false
+}
+
 // Offer describes one cut of a replica's store and log.
 type Offer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -754,12 +762,13 @@ type Offer struct {
 	TermAtApplied uint64   `protobuf:"varint,6,opt,name=term_at_applied,json=termAtApplied,proto3" json:"term_at_applied,omitempty"`
 	StoreIndex    uint64   `protobuf:"varint,7,opt,name=store_index,json=storeIndex,proto3" json:"store_index,omitempty"` // the log starts after this entry
 	StoreTerm     uint64   `protobuf:"varint,8,opt,name=store_term,json=storeTerm,proto3" json:"store_term,omitempty"`
-	Bequest       bool     `protobuf:"varint,50,opt,name=bequest,proto3" json:"bequest,omitempty"`       // the cut is where a child's log starts
-	Leading       bool     `protobuf:"varint,60,opt,name=leading,proto3" json:"leading,omitempty"`       // the source leads its group, so all that it has acknowledged is committed here
-	Unkept        *Promise `protobuf:"bytes,61,opt,name=unkept,proto3" json:"unkept,omitempty"`          // the source's own promise, while it finds no log that keeps it
-	Aside         uint32   `protobuf:"varint,110,opt,name=aside,proto3" json:"aside,omitempty"`          // as in the request
-	Unreadable    string   `protobuf:"bytes,111,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // why the store does not open; the offer is then that of an empty one
-	Kept          *Kept    `protobuf:"bytes,500,opt,name=kept,proto3" json:"kept,omitempty"`             // absent if the store can't say
+	Bequest       bool     `protobuf:"varint,50,opt,name=bequest,proto3" json:"bequest,omitempty"`        // the cut is where a child's log starts
+	Leading       bool     `protobuf:"varint,60,opt,name=leading,proto3" json:"leading,omitempty"`        // the source leads its group, so all that it has acknowledged is committed here
+	Unkept        *Promise `protobuf:"bytes,61,opt,name=unkept,proto3" json:"unkept,omitempty"`           // the source's own promise, while it finds no log that keeps it
+	Aside         uint32   `protobuf:"varint,110,opt,name=aside,proto3" json:"aside,omitempty"`           // as in the request
+	Unreadable    string   `protobuf:"bytes,111,opt,name=unreadable,proto3" json:"unreadable,omitempty"`  // why the store does not open; the offer is then that of an empty one
+	Kept          *Kept    `protobuf:"bytes,500,opt,name=kept,proto3" json:"kept,omitempty"`              // absent if the store can't say
+	Heartbeats    bool     `protobuf:"varint,600,opt,name=heartbeats,proto3" json:"heartbeats,omitempty"` // the source takes the asker's, which one of release 0.6 must not be sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,6 +899,13 @@ func (x *Offer) GetKept() *Kept {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *Offer) GetHeartbeats() bool {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return false
 }
 
 // Transfer is one frame of the answer: first the offer, then the rows that the asker's store lacks,
@@ -1400,7 +1416,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
 	"\x06values\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\x06values\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x06R\x05first\"\xa0\x03\n" +
+	"\x05first\x18\x05 \x01(\x06R\x05first\"\xc1\x03\n" +
 	"\x0fTransferRequest\x12-\n" +
 	"\apromise\x18\x01 \x01(\v2\x13.ledgerlock.PromiseR\apromise\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
@@ -1415,7 +1431,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x06pieces\x18o \x01(\bR\x06pieces\x12\x14\n" +
 	"\x05aside\x18p \x01(\rR\x05aside\x12\x1a\n" +
 	"\bown_rate\x18\x9c\x04 \x01(\bR\aownRate\x12\x15\n" +
-	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\"\xbd\x03\n" +
+	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\x12\x1f\n" +
+	"\n" +
+	"heartbeats\x18\xd8\x04 \x01(\bR\n" +
+	"heartbeats\"\xde\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12\x1d\n" +
@@ -1435,7 +1454,10 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18o \x01(\tR\n" +
 	"unreadable\x12%\n" +
-	"\x04kept\x18\xf4\x03 \x01(\v2\x10.ledgerlock.KeptR\x04kept\"\xa2\x05\n" +
+	"\x04kept\x18\xf4\x03 \x01(\v2\x10.ledgerlock.KeptR\x04kept\x12\x1f\n" +
+	"\n" +
+	"heartbeats\x18\xd8\x04 \x01(\bR\n" +
+	"heartbeats\"\xa2\x05\n" +
 	"\bTransfer\x12'\n" +
 	"\x05offer\x18\x01 \x01(\v2\x11.ledgerlock.OfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.ledgerlock.Transfer.RowR\x04rows\x124\n" +

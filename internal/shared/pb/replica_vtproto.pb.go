@@ -239,6 +239,7 @@ func (m *TransferRequest) CloneVT() *TransferRequest {
 	r.Aside = m.Aside
 	r.OwnRate = m.OwnRate
 	r.Check = m.Check
+	r.Heartbeats = m.Heartbeats
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -269,6 +270,7 @@ func (m *Offer) CloneVT() *Offer {
 	r.Aside = m.Aside
 	r.Unreadable = m.Unreadable
 	r.Kept = m.Kept.CloneVT()
+	r.Heartbeats = m.Heartbeats
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -790,6 +792,9 @@ func (this *TransferRequest) EqualVT(that *TransferRequest) bool {
 	if this.Check != that.Check {
 		return false
 	}
+	if this.Heartbeats != that.Heartbeats {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -846,6 +851,9 @@ func (this *Offer) EqualVT(that *Offer) bool {
 		return false
 	}
 	if !this.Kept.EqualVT(that.Kept) {
+		return false
+	}
+	if this.Heartbeats != that.Heartbeats {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1731,6 +1739,18 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Heartbeats {
+		i--
+		if m.Heartbeats {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Check != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Check))
@@ -1896,6 +1916,18 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Heartbeats {
+		i--
+		if m.Heartbeats {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Kept != nil {
 		size, err := m.Kept.MarshalToSizedBufferVT(dAtA[:i])
@@ -2700,6 +2732,9 @@ func (m *TransferRequest) SizeVT() (n int) {
 	if m.Check != 0 {
 		n += 10
 	}
+	if m.Heartbeats {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2754,6 +2789,9 @@ func (m *Offer) SizeVT() (n int) {
 	if m.Kept != nil {
 		l = m.Kept.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Heartbeats {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4724,6 +4762,26 @@ func (m *TransferRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Check = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heartbeats", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Heartbeats = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5094,6 +5152,26 @@ func (m *Offer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heartbeats", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Heartbeats = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -37,6 +38,10 @@ func (c *cluster) doubts(kept, doubted ledgerlock.Verdict, head ledgerlock.Head)
 		must.Equal(c.t, errors.Is(c.ends(k.resolve(doubted.ID), "unknown").Cause, ledgerlock.ErrTooOld), true)
 		_, err := k.head()
 		must.Equal(c.t, errors.Is(err, ledgerlock.ErrDamaged), true)
+		audited := get(k, func(ctx context.Context) (ledgerlock.AuditCounts, error) {
+			return k.Audit(ctx, ledgerlock.Audit{Objects: []string{object}, Each: func(ledgerlock.Finding) {}})
+		})
+		must.Equal(c.t, audited, ledgerlock.AuditCounts{Objects: 1, Findings: 1}) // The doubt does not end an audit.
 		k.process.Kill()
 		each(c.nodes, (*server).kill)
 		each(c.nodes, (*server).start)
