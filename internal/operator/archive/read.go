@@ -22,6 +22,8 @@ type Sink struct {
 	Rows func(part int, rows []*pb.Transfer_Row) error
 	// Only, unless it is nil, has the places of the parts that are wanted. The others are not checked, and little of them is read.
 	Only []int
+	// KeepsHistory is as in store.Assembler.
+	KeepsHistory bool
 	// Access gets the changes of the access log, up to the last that the map names.
 	Access func(changes [][]byte) error
 	// Progress gets the bytes that have been read, and those of all layers.
@@ -116,12 +118,14 @@ func (r *reading) readLayer(ctx context.Context, layer *Base) error {
 		if sink.Only != nil {
 			r.wanted = append(r.wanted, part.Shard.First, part.Shard.Last)
 		}
-		r.parts = append(r.parts, store.NewAssembler(part.Shard.First, part.Shard.Last, spill, func(rows []*pb.Transfer_Row) error {
+		assembler := store.NewAssembler(part.Shard.First, part.Shard.Last, spill, func(rows []*pb.Transfer_Row) error {
 			if sink.Rows == nil {
 				return nil
 			}
 			return sink.Rows(i, rows)
-		}))
+		})
+		assembler.KeepsHistory = sink.KeepsHistory
+		r.parts = append(r.parts, assembler)
 	}
 	err := r.takeAll(ctx)
 	if err == nil {

@@ -191,7 +191,8 @@ func (w *writer) nextHeader(d draft, body *pb.BodyDigest) *pb.SegmentHeader {
 		Cluster: ca.Cluster[:], Rehearsal: ca.Rehearsal(), Ca: last.Ca, Epoch: last.Epoch, Base: last.Base, Number: last.Number + 1,
 		Previous: last.hash, Body: body, BaseBytes: last.BaseBytes + body.Bytes, BaseAnnexes: last.BaseAnnexes + uint64(len(d.annexes)), Writer: d.writerID,
 		Stage: d.stage, ReadyIn: last.ReadyIn, ReadyMs: last.ReadyMs, StateIn: last.StateIn,
-		CurrentMs: w.Pool.Clock().Add(d.current - w.Runtime.Elapsed()).UnixMilli(),
+		AccessNumber: new(after.Access.GetNumber()),
+		CurrentMs:    w.Pool.Clock().Add(d.current - w.Runtime.Elapsed()).UnixMilli(),
 	}
 	for _, a := range d.annexes {
 		h.Annexes, h.BaseBytes = append(h.Annexes, a.digest), h.BaseBytes+a.digest.Bytes

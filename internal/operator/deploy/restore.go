@@ -154,6 +154,9 @@ func (r *Restore) readSource(ctx context.Context) (err error) {
 	if err := rescue.CheckWhole(e.Source); err != nil {
 		return err
 	}
+	if a, ok := r.source.(*rescue.Archive); ok {
+		a.KeepsHistory = r.options.asksForHistory(e.Source.Map.Settings)
+	}
 	if r.options.Fetch != nil {
 		err = r.readManifestOnly(ctx)
 	} else if e.Censuses, err = r.verify(ctx); err == nil {
@@ -254,6 +257,15 @@ func (o *RestoreOptions) takeSettings(s *pb.Settings) {
 	if o.HistoryRetention != nil {
 		s.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
 	}
+}
+
+// asksForHistory reports whether the new cluster is to keep history for ever, or for longer than its source.
+// It is also enough to name the source's own retention, which may have been too short for a while, and mended since.
+func (o *RestoreOptions) asksForHistory(source *pb.Settings) bool {
+	s := source.CloneVT()
+	o.takeSettings(s)
+	old, kept := source.HistoryRetentionMs, s.HistoryRetentionMs
+	return pb.LongerRetention(old, kept) == kept && (kept == 0 || kept != old || o.HistoryRetention != nil)
 }
 
 // takeTopology takes the settings that a topology file has set.

@@ -115,7 +115,7 @@ func (r *Restore) chooseIssuer() (err error) {
 func (r *Restore) readManifestOnly(ctx context.Context) error {
 	r.Evidence.Censuses = rescue.UnreadCensuses(r.Evidence.Source)
 	if a, ok := r.source.(*rescue.Archive); ok {
-		return a.ReadAccess(ctx)
+		return a.ReadAccess(ctx, r.options.Progress)
 	}
 	return nil
 }

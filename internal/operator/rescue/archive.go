@@ -16,7 +16,9 @@ import (
 // Archive is a base of an archive as a Source.
 type Archive struct {
 	*archive.Base
-	changes [][]byte // This is the access log, as the last reading has verified it.
+	// KeepsHistory brings back the records that a history retention has dropped since the base had them.
+	KeepsHistory bool
+	changes      [][]byte // This is the access log, as the last reading has verified it.
 }
 
 // Load returns a manifest whose time is the one up to which the archive is whole.
@@ -28,8 +30,8 @@ func (a *Archive) VerifyAccess(*pb.Backup) error { return nil }
 func (a *Archive) access(*pb.Backup) ([][]byte, error) { return a.changes, nil }
 
 // ReadAccess reads the access log alone, in place of a Verify.
-func (a *Archive) ReadAccess(ctx context.Context) (err error) {
-	a.changes, err = a.AccessLog(ctx)
+func (a *Archive) ReadAccess(ctx context.Context, progress func(step string)) (err error) {
+	a.changes, err = a.AccessLog(ctx, func() { progress("reading the archive's access log") })
 	return err
 }
 
@@ -82,7 +84,7 @@ func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 	var changes [][]byte
 	report := p.meter("reading the archive")
 	err := a.Read(ctx, archive.Sink{
-		Only: only,
+		Only: only, KeepsHistory: a.KeepsHistory,
 		Rows: func(part int, rows []*pb.Transfer_Row) error {
 			if byPlace[part] == nil {
 				return nil

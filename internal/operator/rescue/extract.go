@@ -34,6 +34,9 @@ func Extract(ctx context.Context, from Source, object string, version proof.Vers
 	if err != nil {
 		return Extracted{}, err
 	}
+	if a, ok := from.(*Archive); ok {
+		from = &Archive{Base: a.Base, KeepsHistory: true}
+	}
 	at := proof.Locate(object)
 	i := slices.IndexFunc(b.Parts, func(p *pb.Part) bool { return p.Shard.First <= at && at <= p.Shard.Last })
 	if i < 0 {

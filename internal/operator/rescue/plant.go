@@ -25,7 +25,9 @@ func Orders(ctx context.Context, from Source, b *pb.Backup, m *pb.ClusterMap, re
 	var pinned *pb.FetchOrder_Archive
 	swept := make([]uint64, len(b.Parts))
 	if a, ok := from.(*Archive); ok {
-		if pinned = a.Pin(); retentionMillis > 0 {
+		pinned = a.Pin()
+		pinned.KeepsHistory = a.KeepsHistory
+		if retentionMillis > 0 {
 			swept, pinned.ThinUntilMs = a.Swept(ctx), b.TakenMs-retentionMillis
 		}
 	}
@@ -161,7 +163,7 @@ func (p Planting) open(ctx context.Context) (_ Source, parts []*pb.Part, _ error
 		}
 		parts[i] = base.Backup.Parts[at]
 	}
-	return &Archive{Base: base}, parts, nil
+	return &Archive{Base: base, KeepsHistory: pinned.KeepsHistory}, parts, nil
 }
 
 // plot is one shard's store and seed.

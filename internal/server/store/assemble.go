@@ -14,6 +14,10 @@ import (
 
 // Assembler turns an archive's pages into the rows that an Import takes, for one range of hashes.
 type Assembler struct {
+	// KeepsHistory has the store show all the records that the pages have whole, though a history retention has passed them since.
+	// The shard's own floor stays, so no ID that was too old can commit.
+	KeepsHistory bool
+
 	first, last uint64
 	emit        func([]*pb.Transfer_Row) error
 
@@ -31,6 +35,11 @@ type Assembler struct {
 
 	values  map[string]*pb.Transfer_Row
 	scratch []byte
+	// With KeepsHistory, retention is the latest, which the entry retainedAt has set.
+	// Whole is that of the first cut since which no retention has taken a record from the pages, or nil.
+	retention  Retention
+	retainedAt uint64
+	whole      *Retention
 }
 
 // assembledFrame is about how many bytes of rows are emitted at once.
@@ -63,14 +72,33 @@ func (a *Assembler) Add(page *pb.RecordPage) error {
 			return err
 		}
 	}
-	for _, v := range page.Archive.GetValues() {
-		row := ValueRow(Point{Index: v.Modified}, v.Name, v.Data)
-		a.values[string(row.Key)] = row
+	if err := a.addValues(page); err != nil {
+		return err
 	}
 	if err := a.flush(); err != nil || len(a.heads) <= a.maxHeads {
 		return err
 	}
 	return a.spillHeads()
+}
+
+func (a *Assembler) addValues(page *pb.RecordPage) (err error) {
+	for _, v := range page.Archive.GetValues() {
+		row := ValueRow(Point{Index: v.Modified}, v.Name, v.Data)
+		a.values[string(row.Key)] = row
+		if v.Name == retentionName && a.KeepsHistory {
+			a.retainedAt = v.Modified
+			if a.retention, err = decodeRetention(v.Data); err != nil {
+				return err
+			}
+		}
+	}
+	if slices.ContainsFunc(page.Gaps, func(gap *pb.RecordPage_Gap) bool { return gap.Cause == pb.RecordPage_Gap_RETENTION }) {
+		a.whole = nil
+	}
+	if a.whole == nil && page.Archive.GetCut() {
+		a.whole = new(a.retention)
+	}
+	return nil
 }
 
 func (a *Assembler) spillHeads() error {
@@ -199,6 +227,10 @@ func (a *Assembler) Finish() error {
 	})
 	if err != nil {
 		return err
+	}
+	if a.retention.Horizon > 0 && a.whole != nil {
+		row := ValueRow(Point{Index: a.retainedAt}, retentionName, Retention{a.retention.Contents, a.whole.Floor, a.whole.Horizon}.encode())
+		a.values[string(row.Key)] = row
 	}
 	for _, key := range slices.Sorted(maps.Keys(a.values)) {
 		if err := add(a.values[key]); err != nil {

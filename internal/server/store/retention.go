@@ -28,9 +28,13 @@ func longer(a, b time.Duration) time.Duration {
 	return max(a, b)
 }
 
+func (r Retention) encode() []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Contents)), r.Horizon), r.Floor[:]...)
+}
+
 // Retain sets the retention, as a change of the current entry. Nothing is dropped until that entry is durable.
 func (s *valueSet) Retain(r Retention) {
-	s.SetValue(retentionName, append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Contents)), r.Horizon), r.Floor[:]...))
+	s.SetValue(retentionName, r.encode())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.retention = r
@@ -57,8 +61,10 @@ func storedRetention(p *pebble.DB) (r Retention, err error) {
 	return parseRetention(row)
 }
 
-func parseRetention(row []byte) (r Retention, err error) {
-	in := wal.NewCursor(namedValue(row))
+func parseRetention(row []byte) (Retention, error) { return decodeRetention(namedValue(row)) }
+
+func decodeRetention(data []byte) (r Retention, _ error) {
+	in := wal.NewCursor(data)
 	if r.Contents, r.Horizon = time.Duration(in.Number()), in.Number(); len(in.Rest()) != len(r.Floor) {
 		return Retention{}, corrupt("its retention is malformed")
 	}

@@ -203,7 +203,9 @@ type SegmentHeader struct {
 	// In the first segment: the hashes at which the base's ranges start before any page, apart from 0. A shard that refuses then holds up no other.
 	FirstBounds []uint64 `protobuf:"fixed64,19,rep,packed,name=first_bounds,json=firstBounds,proto3" json:"first_bounds,omitempty"`
 	// With the state, unless release 0.6 or an earlier one wrote it: how much the base has of each range that it has had. Only a restore's plan goes by this.
-	Sizes         []*RangeSize `protobuf:"bytes,20,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	Sizes []*RangeSize `protobuf:"bytes,20,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	// The number of the access log's last change so far, unless release 0.6 or an earlier one wrote it. It only leads a search.
+	AccessNumber  *uint64 `protobuf:"varint,21,opt,name=access_number,json=accessNumber,proto3,oneof" json:"access_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *SegmentHeader) GetSizes() []*RangeSize {
 		return x.Sizes
 	}
 	return nil
+}
+
+func (x *SegmentHeader) GetAccessNumber() uint64 {
+	if x != nil && x.AccessNumber != nil {
+		return *x.AccessNumber
+	}
+	return 0
 }
 
 // RangeSize counts the bytes of the pages of records that had exactly these hashes.
@@ -811,7 +820,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\v2\x11.ledgerlock.ProofR\x05proof\"R\n" +
 	"\fSealedHeader\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12*\n" +
-	"\x04seal\x18\x02 \x01(\v2\x16.ledgerlock.SignedPageR\x04seal\"\xc2\x05\n" +
+	"\x04seal\x18\x02 \x01(\v2\x16.ledgerlock.SignedPageR\x04seal\"\xfe\x05\n" +
 	"\rSegmentHeader\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1c\n" +
 	"\trehearsal\x18\x02 \x01(\tR\trehearsal\x12\x0e\n" +
@@ -835,12 +844,14 @@ const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"current_ms\x18\x10 \x01(\x03R\tcurrentMs\x12!\n" +
 	"\ffirst_bounds\x18\x13 \x03(\x06R\vfirstBounds\x12+\n" +
-	"\x05sizes\x18\x14 \x03(\v2\x15.ledgerlock.RangeSizeR\x05sizes\",\n" +
+	"\x05sizes\x18\x14 \x03(\v2\x15.ledgerlock.RangeSizeR\x05sizes\x12(\n" +
+	"\raccess_number\x18\x15 \x01(\x04H\x00R\faccessNumber\x88\x01\x01\",\n" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLOSED\x10\x02\"K\n" +
+	"\x06CLOSED\x10\x02B\x10\n" +
+	"\x0e_access_number\"K\n" +
 	"\tRangeSize\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
@@ -941,6 +952,7 @@ func file_archive_proto_init() {
 	file_client_proto_init()
 	file_records_proto_init()
 	file_register_proto_init()
+	file_archive_proto_msgTypes[2].OneofWrappers = []any{}
 	file_archive_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -118,6 +118,10 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 		}
 		r.Sizes = tmpContainer
 	}
+	if rhs := m.AccessNumber; rhs != nil {
+		tmpVal := *rhs
+		r.AccessNumber = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -428,6 +432,9 @@ func (this *SegmentHeader) EqualVT(that *SegmentHeader) bool {
 				return false
 			}
 		}
+	}
+	if p, q := this.AccessNumber, that.AccessNumber; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -779,6 +786,13 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AccessNumber != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AccessNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Sizes) > 0 {
 		for iNdEx := len(m.Sizes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1429,6 +1443,9 @@ func (m *SegmentHeader) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AccessNumber != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AccessNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2372,6 +2389,26 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AccessNumber = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

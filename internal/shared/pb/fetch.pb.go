@@ -587,7 +587,8 @@ type FetchOrder_Archive struct {
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`       // of their headers
 	Ca            []byte                 `protobuf:"bytes,3,opt,name=ca,proto3" json:"ca,omitempty"`           // the certificate under which its pages are signed
 	TrustFormerCa bool                   `protobuf:"varint,4,opt,name=trust_former_ca,json=trustFormerCa,proto3" json:"trust_former_ca,omitempty"`
-	ThinUntilMs   int64                  `protobuf:"varint,5,opt,name=thin_until_ms,json=thinUntilMs,proto3" json:"thin_until_ms,omitempty"` // contents that were replaced later stay
+	ThinUntilMs   int64                  `protobuf:"varint,5,opt,name=thin_until_ms,json=thinUntilMs,proto3" json:"thin_until_ms,omitempty"`  // contents that were replaced later stay
+	KeepsHistory  bool                   `protobuf:"varint,6,opt,name=keeps_history,json=keepsHistory,proto3" json:"keeps_history,omitempty"` // records that a history retention has passed come back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +656,13 @@ func (x *FetchOrder_Archive) GetThinUntilMs() int64 {
 		return x.ThinUntilMs
 	}
 	return 0
+}
+
+func (x *FetchOrder_Archive) GetKeepsHistory() bool {
+	if x != nil {
+		return x.KeepsHistory
+	}
+	return false
 }
 
 type FetchOrder_Shard struct {
@@ -858,17 +866,18 @@ var File_fetch_proto protoreflect.FileDescriptor
 const file_fetch_proto_rawDesc = "" +
 	"\n" +
 	"\vfetch.proto\x12\n" +
-	"ledgerlock\x1a\fbackup.proto\x1a\rcluster.proto\"\xe7\x02\n" +
+	"ledgerlock\x1a\fbackup.proto\x1a\rcluster.proto\"\x8c\x03\n" +
 	"\n" +
 	"FetchOrder\x128\n" +
 	"\aarchive\x18\x01 \x01(\v2\x1e.ledgerlock.FetchOrder.ArchiveR\aarchive\x124\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1c.ledgerlock.FetchOrder.ShardR\x06shards\x1a\x93\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1c.ledgerlock.FetchOrder.ShardR\x06shards\x1a\xb8\x01\n" +
 	"\aArchive\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x0e\n" +
 	"\x02ca\x18\x03 \x01(\fR\x02ca\x12&\n" +
 	"\x0ftrust_former_ca\x18\x04 \x01(\bR\rtrustFormerCa\x12\"\n" +
-	"\rthin_until_ms\x18\x05 \x01(\x03R\vthinUntilMs\x1aS\n" +
+	"\rthin_until_ms\x18\x05 \x01(\x03R\vthinUntilMs\x12#\n" +
+	"\rkeeps_history\x18\x06 \x01(\bR\fkeepsHistory\x1aS\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.ledgerlock.PartR\x04part\x12\x14\n" +

@@ -28,6 +28,7 @@ func (m *FetchOrder_Archive) CloneVT() *FetchOrder_Archive {
 	r.Segment = m.Segment
 	r.TrustFormerCa = m.TrustFormerCa
 	r.ThinUntilMs = m.ThinUntilMs
+	r.KeepsHistory = m.KeepsHistory
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -356,6 +357,9 @@ func (this *FetchOrder_Archive) EqualVT(that *FetchOrder_Archive) bool {
 		return false
 	}
 	if this.ThinUntilMs != that.ThinUntilMs {
+		return false
+	}
+	if this.KeepsHistory != that.KeepsHistory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -810,6 +814,16 @@ func (m *FetchOrder_Archive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsHistory {
+		i--
+		if m.KeepsHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ThinUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThinUntilMs))
@@ -1605,6 +1619,9 @@ func (m *FetchOrder_Archive) SizeVT() (n int) {
 	if m.ThinUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThinUntilMs))
 	}
+	if m.KeepsHistory {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2069,6 +2086,26 @@ func (m *FetchOrder_Archive) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

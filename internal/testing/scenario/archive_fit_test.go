@@ -1,17 +1,22 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -99,4 +104,81 @@ func TestANewBaseIsMadeOnceTheChangesOutweighTheLastIfARetentionDropsAny(t *test
 	must.Equal(t, v.bases(), "0/1 0/2")
 	c.restoreFrom(v.read())
 	c.lacksExactly(nil)
+}
+
+// The follower may be away for longer than the retention. What the archive has missed then stays dropped, with all before it.
+func TestARestoreWithALongerHistoryRetentionBringsRecordsBack(t *testing.T) {
+	for _, misses := range []bool{false, true} {
+		c := newChronicle(t, withShards(4))
+		v := c.newVault()
+		follower := v.follow(keepAll)
+		operator := c.officer()
+		get(operator, func(ctx context.Context) (*admin.RetentionStatus, error) {
+			return operator.Admin().SetRetention(ctx, func(r *admin.Retention) { r.History = 20 * time.Second })
+		})
+		age := func() (first ledgerlock.Verdict) {
+			for i := range 20 {
+				c.put(0)
+				if i == 0 {
+					first = c.verdicts[0]
+				}
+				c.RunFor(3 * time.Second)
+			}
+			return first
+		}
+		read := func(version ledgerlock.Verdict) error {
+			k := c.newClient()
+			defer k.process.Kill()
+			_, err := begin(k, func(ctx context.Context) (ledgerlock.Value, error) {
+				return k.GetVersion(ctx, version.Object, version.Receipt.Version)
+			}).wait()
+			return err
+		}
+		if misses {
+			follower.Kill()
+		}
+		early := age()
+		if misses {
+			v.follow(keepAll)
+		}
+		late := age()
+		must.Equal(t, errors.Is(read(late), ledgerlock.ErrDropped), true)
+		f := c.newFetchers(v, 3)
+		f.keepsHistory = true
+		plan := f.plan(v.read().Name, 0)
+		must.Do(f.fetch(plan, 0))
+		f.begin(plan, 0)
+		c.RunFor(time.Minute)
+		must.Do(read(late))
+		if misses {
+			must.Equal(t, errors.Is(read(early), ledgerlock.ErrDropped), true)
+			must.Equal(t, len(c.auditFinds()), 0)
+		} else {
+			c.lacksExactly(nil)
+		}
+	}
+}
+
+// Each read takes 100 ms of simulated time, so reading the segments that have changes in turn would take 4 s.
+func TestAnArchivesAccessLogIsSearchedSideBySide(t *testing.T) {
+	c := newChronicle(t)
+	v := c.newVault()
+	v.follow(keepAll)
+	for i := range 40 {
+		must.Get(c.officer().revoke(fmt.Sprint("stolen-", i)).wait())
+		c.RunFor(time.Second)
+		c.put(0)
+		c.RunFor(time.Second)
+	}
+	want := v.read().access
+	must.Equal(t, true, c.newDesk().Do(adminID, time.Minute, func(p *machine.Process) {
+		distant := objects.Unreliable(p, v.store, &objects.Conditions{Delay: 100 * time.Millisecond})
+		base := must.Get(archive.Open(p.Context(), p, distant, c.issuer.CA))
+		began := p.Elapsed()
+		got := must.Get(base.AccessLog(p.Context(), func() {}))
+		must.Equal(t, len(got) >= 40 && slices.EqualFunc(got, want, bytes.Equal), true)
+		if took := p.Elapsed() - began; took > 2*time.Second {
+			t.Errorf("the search took %s", took)
+		}
+	}))
 }

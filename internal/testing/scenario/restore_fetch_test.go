@@ -44,6 +44,8 @@ type fetchers struct {
 	reads map[*server]map[string]int
 	// mirrors has what a node gets in place of some objects. It finds none where that is nil.
 	mirrors map[*server]map[string][]byte
+	// keepsHistory is as in rescue.Archive, and the new cluster then has no retention.
+	keepsHistory bool
 }
 
 // fetchPlan is what a command has made of the source.
@@ -133,12 +135,16 @@ func (f *fetchers) plan(upTo string, retention time.Duration) *fetchPlan {
 		source := rescue.BackupIn(backup.InStore(p.Context(), f.vault.store, ""))
 		if upTo != "" {
 			a := &rescue.Archive{Base: must.Get(archive.OpenAt(p.Context(), p, f.vault.store, f.issuer.CA, upTo))}
-			must.Do(a.ReadAccess(p.Context()))
+			a.KeepsHistory = f.keepsHistory
+			must.Do(a.ReadAccess(p.Context(), func(string) {}))
 			source = a
 		}
 		b := must.Get(source.Load())
 		access := must.Get(rescue.MergeAccess(b.CloneVT(), must.Get(rescue.AccessLogOf(source, b)), nil, register.NewTable()))
 		access.Proven, plan.Map = true, must.Get(rescue.Restored(b, f.machines, p.Now()))
+		if f.keepsHistory {
+			plan.Map.Settings.HistoryRetentionMs = 0
+		}
 		plan.AccessLog = access.Restore(plan.Map, b.RootKey, adminID.Name, p.Now(), false)
 		plan.Orders = rescue.Orders(p.Context(), source, b, plan.Map, retention.Milliseconds())
 	}))

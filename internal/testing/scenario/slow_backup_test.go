@@ -92,7 +92,7 @@ func TestABackupLeavesASourceThatHasStopped(t *testing.T) {
 		admin := rescue.New(rescue.Config{Runtime: p, Network: p, CA: c.issuer.CA, Addresses: []string{"a"}, Progress: func(string) {}})
 		must.Get(admin.Backup(p.Context(), stallingPlace{backup.InDir(p.Dir(d.disk)), func() {
 			if copies++; copies == 1 {
-				c.BlockPort(d.Machine, c.b.Machine)
+				each([]*server{c.b, c.c}, func(s *server) { c.BlockPort(d.Machine, s.Machine) })
 			}
 		}}, rescue.Scope{}))
 	}))
