@@ -92,7 +92,13 @@ func TestABackupLeavesASourceThatHasStopped(t *testing.T) {
 		admin := rescue.New(rescue.Config{Runtime: p, Network: p, CA: c.issuer.CA, Addresses: []string{"a"}, Progress: func(string) {}})
 		must.Get(admin.Backup(p.Context(), stallingPlace{backup.InDir(p.Dir(d.disk)), func() {
 			if copies++; copies == 1 {
-				each([]*server{c.b, c.c}, func(s *server) { c.BlockPort(d.Machine, s.Machine) })
+				each(c.nodes, func(s *server) {
+					heal := c.DropLarge(s.Machine, d.Machine, 0)
+					p.Go(func() {
+						host.Sleep(p.Context(), p, 3*patience)
+						heal()
+					})
+				})
 			}
 		}}, rescue.Scope{}))
 	}))
