@@ -64,8 +64,9 @@ A clone shows within two heartbeats. A copy of a running machine's memory does n
 
 	AuditFormat = `
 
-With --json, a finding has object, version and problem. The last line has the result (sound, broken or unfinished), finished,
-objects, versions, opened (those whose contents were checked), dropped (those that a retention has taken) and findings.`
+With --json, a finding has object, version and problem. The last line has the result (sound, broken or unfinished), objects,
+versions, opened (those whose contents were checked), dropped (those that a retention has taken) and findings.
+It also has unfinished if the audit ended early, whatever its result.`
 
 	ReportFormat = `
 

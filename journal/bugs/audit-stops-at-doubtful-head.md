@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The audit took `ErrDamaged` for damaged contents, and read again without them. A doubtful head fails that read too, and the error ended the sweep. The command preferred `broken` to `unfinished`.
 
-**Fix.** A doubtful head is a finding, and the audit goes on. An audit that has findings and ends early says `broken and unfinished`, and its JSON has `finished`.
+**Fix.** A doubtful head is a finding, and the audit goes on. An audit that has findings and ends early says `broken and unfinished`, and its JSON has `unfinished`.
 
 **Test.** `scenario.TestARestoreGivesNoVerdictForASalvagesUnprovenEntries` audits such a head.
 

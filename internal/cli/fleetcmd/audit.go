@@ -98,10 +98,10 @@ func runAudit(c *cli.Invocation, plan ledgerlock.Audit, run func(ledgerlock.Audi
 		result = "unfinished"
 	}
 	summary := struct {
-		Result   string `json:"result"`
-		Finished bool   `json:"finished"`
+		Result     string `json:"result"`
+		Unfinished bool   `json:"unfinished,omitempty"`
 		ledgerlock.AuditCounts
-	}{result, err == nil, n}
+	}{result, err != nil, n}
 	if n.Findings > 0 && err != nil {
 		result += " and unfinished"
 	}
