@@ -39,5 +39,5 @@ One case is left out of its first rule, because no design can meet it. If a writ
 
 - After a restore that has erased an `Open`, the first `commit` or `delete` is closed, as the library's first write already was. `reconcile` prevents that.
 - A command with a new directory takes a round trip more if its name has ever opened the object, as the library does.
-- A process with writes under way holds one more file, however many state directories it has. A directory's first such write makes up to five more system calls.
+- A process with writes under way holds one more file, however many state directories it has. A directory's first such write makes about a dozen more system calls.
 - The log has a new kind of record, which 0.6 passes over.

@@ -17,11 +17,12 @@ The stand-in had another identity, and left no trace in the write's directory. S
 ## Fix
 
 A running write shows its identity under its path, outside the directory. An `Open` [takes a fence for each identity that it finds there](../proof-that-an-open-has-ended.md).
+At first that went by the path's spelling alone, and independent testing got past it through a symbolic link. The path without links, and its entry in its parent, now count too.
 That needs Linux, and the same root directory in both processes, as [the manual](../../docs/internals/client.md#opens) says.
 
 ## Test
 
-`intent.TestAStandInsOpenStopsTheWritesOfEachDirectoryThatWasAtItsPath` on real files, and `intent.TestEveryShortOrderOfWritesAndOpens`.
+`intent.TestAStandInsOpenStopsTheWritesOfEachDirectoryThatWasAtItsPath` and `host.TestATagIsFoundHoweverItsPathIsSpelled` on real files, and `intent.TestEveryShortOrderOfWritesAndOpens`.
 
 ## Cost
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +33,7 @@ func (d osDir) LockFileID(beside string) uint64 {
 }
 
 // A path's tag is a shared lock on one byte of the root directory, which is the only one on the way that nobody can move.
-// The high bits of the offset are the path's hash, and the low ones are twice the tag, since the system joins locks that touch.
+// The high bits of the offset are the hash of one of the path's names, and the low ones are twice the tag, since the system joins locks that touch.
 // Such a lock keeps nobody from anything.
 const (
 	tagOffsetBits = 25
@@ -47,10 +48,25 @@ var ownTags struct {
 	counts map[int64]int // These are keyed by offset.
 }
 
-// firstTag returns the offset of the path's tag 0.
-func (d osDir) firstTag() (int64, error) {
+// firstTags returns the offset of tag 0 for each name by which another process may know the path.
+// Those are the path as it is spelled, the path without links, and its entry in its parent, which a bind mount shares too.
+func (d osDir) firstTags() (offsets []int64) {
 	path, err := filepath.Abs(string(d))
-	return int64(hashOf(path) << (tagOffsetBits + 2) >> 2), err
+	if err != nil {
+		return nil
+	}
+	names := []string{path}
+	if resolved, err := filepath.EvalSymlinks(path); err == nil && resolved != path {
+		names = append(names, resolved)
+	}
+	var parent unix.Stat_t
+	if unix.Stat(filepath.Dir(path), &parent) == nil {
+		names = append(names, fmt.Sprint(parent.Dev, parent.Ino, "/"+filepath.Base(path)))
+	}
+	for _, name := range names {
+		offsets = append(offsets, int64(hashOf(name)<<(tagOffsetBits+2)>>2))
+	}
+	return offsets
 }
 
 func openRoot() (*os.File, error) {
@@ -62,30 +78,34 @@ func openRoot() (*os.File, error) {
 }
 
 func (d osDir) TagPath(tag uint32) io.Closer {
-	first, err := d.firstTag()
-	if err != nil {
+	firsts := d.firstTags()
+	if len(firsts) == 0 {
 		return nil
 	}
 	ownTags.mu.Lock()
 	defer ownTags.mu.Unlock()
 	if ownTags.root == nil {
-		ownTags.root, err = openRoot()
-		ownTags.counts = map[int64]int{}
+		root, err := openRoot()
+		if err != nil {
+			return nil
+		}
+		ownTags.root, ownTags.counts = root, map[int64]int{}
 	}
-	if err != nil {
-		return nil
-	}
-	held := heldTag(first + 2*int64(tag))
-	ownTags.counts[int64(held)]++
-	if (osFile{ownTags.root}).lockBytes(int64(held), 1, false) != nil {
-		_ = held.release() // It has no lock to keep.
-		return nil
+	var held heldTag
+	for _, first := range firsts {
+		offset := first + 2*int64(tag)
+		held = append(held, offset)
+		ownTags.counts[offset]++
+		if (osFile{ownTags.root}).lockBytes(offset, 1, false) != nil {
+			_ = held.release() // The caller gets no tag either way.
+			return nil
+		}
 	}
 	return held
 }
 
-// heldTag is an offset. It must be closed only once.
-type heldTag int64
+// heldTag has the offsets of a tag. It must be closed only once.
+type heldTag []int64
 
 func (t heldTag) Close() error {
 	ownTags.mu.Lock()
@@ -93,15 +113,16 @@ func (t heldTag) Close() error {
 	return t.release()
 }
 
-func (t heldTag) release() error {
-	offset, root := int64(t), ownTags.root
-	ownTags.counts[offset]--
-	if ownTags.counts[offset] > 0 {
-		return nil
+func (t heldTag) release() (err error) {
+	root := ownTags.root
+	for _, offset := range t {
+		ownTags.counts[offset]--
+		if ownTags.counts[offset] == 0 {
+			delete(ownTags.counts, offset)
+			// Closing would not be enough, while a child that has yet to run its program has the file too.
+			err = errors.Join(err, unix.FcntlFlock(root.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: offset, Len: 1}))
+		}
 	}
-	delete(ownTags.counts, offset)
-	// Closing would not be enough, while a child that has yet to run its program has the file too.
-	err := unix.FcntlFlock(root.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: offset, Len: 1})
 	if len(ownTags.counts) > 0 {
 		return err
 	}
@@ -110,10 +131,6 @@ func (t heldTag) release() error {
 }
 
 func (d osDir) PathTags() (tags []uint32) {
-	first, err := d.firstTag()
-	if err != nil {
-		return nil
-	}
 	root, err := openRoot() // The file of this process's own tags would not see those.
 	if err != nil {
 		return nil
@@ -127,11 +144,14 @@ func (d osDir) PathTags() (tags []uint32) {
 			return
 		}
 		if lock.Type != unix.F_UNLCK && lock.Len == 1 {
-			tags = append(tags, uint32((lock.Start-first)/2))
+			tags = append(tags, uint32(lock.Start%(1<<tagOffsetBits)/2))
 			search(from, lock.Start)
 			search(lock.Start+1, end)
 		}
 	}
-	search(first, first+1<<tagOffsetBits)
-	return tags
+	for _, first := range d.firstTags() {
+		search(first, first+1<<tagOffsetBits)
+	}
+	slices.Sort(tags)
+	return slices.Compact(tags)
 }

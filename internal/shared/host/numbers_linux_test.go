@@ -1,8 +1,10 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"testing"
 
@@ -25,4 +27,25 @@ func BenchmarkTagPath(b *testing.B) {
 	for b.Loop() {
 		must.Do(dir.TagPath(1).Close())
 	}
+}
+
+func TestATagIsFoundHoweverItsPathIsSpelled(t *testing.T) {
+	for _, moved := range []string{"real/state", "real"} {
+		for _, spellings := range [][2]string{{"link/state", "real/state"}, {"real/state", "link/state"}, {"direct", "link/state"}} {
+			t.Chdir(t.TempDir())
+			must.Do(errors.Join(os.MkdirAll("real/state", 0o700), os.Symlink("real", "link"), os.Symlink("real/state", "direct")))
+			held := DirAt(spellings[0]).TagPath(7)
+			must.Do(errors.Join(os.Rename(moved, "aside"), os.MkdirAll("real/state", 0o700)))
+			must.Equal(t, fmt.Sprint(moved, spellings, DirAt(spellings[1]).PathTags()), fmt.Sprint(moved, spellings, []int{7}))
+			must.Do(held.Close())
+		}
+	}
+}
+
+func TestATagStaysWithALinkThatIsTurnedToAnotherDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must.Do(errors.Join(os.Mkdir("first", 0o700), os.Mkdir("second", 0o700), os.Symlink("first", "state"), os.Symlink(".", "here")))
+	defer DirAt("here/state").TagPath(7).Close()
+	must.Do(errors.Join(os.Remove("state"), os.Symlink("second", "state")))
+	must.Equal(t, fmt.Sprint(DirAt("state").PathTags()), "[7]")
 }
