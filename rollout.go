@@ -27,7 +27,7 @@ type Rollout struct {
 	// It is called for every object of the plan, and returns an error that matches fs.ErrNotExist for one that is to get none.
 	ContentsOf func(object string) ([]byte, error)
 	// SkipUnchanged has the plan leave out the objects that hold their contents from ContentsOf already.
-	// It keeps those whose heads are from before a loss, since their agents may have a lost version, and hotfixes, which so become the rollout's.
+	// It keeps those whose heads are from before a loss, since their agents may have a lost version. A hotfix that it skips counts as one no longer.
 	SkipUnchanged bool
 	// Overwrite has the plan replace hotfixes with their contents from ContentsOf. A hotfix is a head with other contents, which another
 	// name than the plan's author made outside any rollout. Otherwise every run leaves those objects alone, and closes the ID there.

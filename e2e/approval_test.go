@@ -140,6 +140,18 @@ func TestAnAgentWithRootsInstallsOnlyWhatIsApproved(t *testing.T) {
 	}
 }
 
+func TestTheRevertOfAFinalChangeNamesAnApplianceThatIsOff(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("s/1")
+	s, id := newSigners(a.shell), a.newID()
+	a.commit(textOf(s.approved("one", "ann", "bob")))
+	agent := a.agent("", "--trust", s.trust, "--report", "status")
+	eventually(t, "the agent reports", func() bool { return a.run(ok, "fleet", "status").said("1 current") })
+	a.run(ok, "rollout", s.approved("two", "ann", "bob", "--final"), "--prefix", "s/", "--id", id, "--waves", "100%")
+	agent.terminate()
+	a.run(closed, "rollouts", "revert", id, "--id", a.newID()).says("approved as final")
+}
+
 func TestApproversSeeTheRealChange(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})

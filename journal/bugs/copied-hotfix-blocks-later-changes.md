@@ -16,12 +16,13 @@ The run that found it equal to its file skipped it, so nothing recorded that the
 
 ## Fix
 
-That run commits it.
+That run records the copy in a hidden object, which is named after the hotfix's hash.
+The first fix committed the contents again. A second round of testing showed that this commit took a canary's place, and passed a wave without trying the change.
 
 ## Test
 
-`scenario.TestHotfixesAreLeftAloneAndRevertsSayWhatMayRemain`
+`scenario.TestHotfixesAreLeftAloneAndRevertsSayWhatMayRemain`, `scenario.TestACopiedHotfixTakesNoCanarysPlace`
 
 ## Cost
 
-One run of the hook, also for each object that another name created with `commit`.
+One hidden object for each copied hotfix, also for each object that another name created with `commit`.

@@ -17,10 +17,11 @@ The gate read reports only on the commits of its own ID.
 ## Fix
 
 It also counts the appliances of unchanged objects, and a ring that is left out needs one that has applied its file. See [the design](../judging-appliances.md).
+A second round of testing changed the canaries' files too, and the one that had been cut off passed for off. A wave now excuses no appliance that is silent in the unfinished rollout that made its head.
 
 ## Test
 
-`scenario.TestAPipelinesResultsAreTrueOfItsAppliances`, `scenario.TestANewIDDoesNotPassTheCanariesOfAStoppedRollout`, `scenario.TestANewIDWaitsForTheWindowAndTheWatchOfACancelledRollout`
+`scenario.TestNoLaterRolloutExcusesTheCanaryThatAnUnfinishedOneHasCutOff`, `scenario.TestAPipelinesResultsAreTrueOfItsAppliances`, `scenario.TestANewIDDoesNotPassTheCanariesOfAStoppedRollout`, `scenario.TestANewIDWaitsForTheWindowAndTheWatchOfACancelledRollout`
 
 ## Cost
 

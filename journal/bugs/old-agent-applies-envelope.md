@@ -17,10 +17,11 @@ Nothing said what an agent understands. The changelog only warned.
 ## Fix
 
 Reports state the agent's level, and nodes pass on that of its connection. `rollout` and `commit` refuse an envelope for any other agent, unless an admin has vouched for it with a label. See [the design](../judging-appliances.md).
+A second round of testing found that a revert did not check, and that an agent of 0.6 which ran a bundle was refused the next while it was off. Both are fixed.
 
 ## Test
 
-`scenario.TestNoEnvelopeGoesToAnAgentThatMayNotOpenIt`, `e2e.TestNoCommandSendsABundleToAnAgentThatMayBeOld`
+`scenario.TestARevertSendsNoEnvelopeToAnAgentThatMayNotOpenIt`, `scenario.TestAnAgentThatRunsAnEnvelopeGetsTheNext`, `scenario.TestNoEnvelopeGoesToAnAgentThatMayNotOpenIt`, `e2e.TestNoCommandSendsABundleToAnAgentThatMayBeOld`
 
 ## Cost
 

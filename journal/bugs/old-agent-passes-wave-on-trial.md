@@ -17,10 +17,11 @@ Such an agent says `applied` during its trial.
 ## Fix
 
 An agent that states no level, and that has said `confirming` without the trial's length, counts as silent unless an admin has vouched for it.
+The first fix doubted agents of 0.6 whose earlier reports a retention had dropped. The level of a connection now counts, and no settled version is doubted.
 
 ## Test
 
-`scenario.TestAnOldAgentsSuccessDuringATrialPassesNoWave`
+`scenario.TestTheConnectionOfAnAgentShowsThatItsSuccessIsFinal`, `scenario.TestAnOldAgentsSuccessDuringATrialPassesNoWave`
 
 ## Cost
 

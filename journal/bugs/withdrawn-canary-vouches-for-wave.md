@@ -18,10 +18,11 @@ An `applied` vouched for its wave whatever had replaced the version. A first run
 
 Only a head vouches, and only in its wave's first ring. A run stops as `withdrawn` once a later rollout has put any object's earlier contents back. Each run ends by listing its unchanged objects again.
 A later rollout that ends before this one's first commit has taken nothing back, and stops nothing.
+A second round of testing took the change back under a new approval, so the files are compared, and not the envelopes.
 
 ## Test
 
-`scenario.TestARolloutStopsOnceALaterOneHasTakenItBack`, `scenario.TestACanaryThatHasMovedOnVouchesForNoWave`, `scenario.TestARunCountsAnUnchangedObjectThatMovesMeanwhile`, `scenario.TestALaterRingsCommitDoesNotVouchForTheCanaries`
+`scenario.TestANewApprovalOfTheEarlierFilesTakesARolloutBack`, `scenario.TestARolloutStopsOnceALaterOneHasTakenItBack`, `scenario.TestACanaryThatHasMovedOnVouchesForNoWave`, `scenario.TestARunCountsAnUnchangedObjectThatMovesMeanwhile`, `scenario.TestALaterRingsCommitDoesNotVouchForTheCanaries`
 
 ## Cost
 

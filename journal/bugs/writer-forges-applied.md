@@ -17,12 +17,13 @@ The latest author of a marker owned its report.
 ## Fix
 
 Before its first commit, a run records each marker's version. Its author owns the report for that rollout, and an agent that is added later vouches for nothing.
+The first fix kept an unfinished rollout's owners for later IDs too, so a replaced canary stopped them all. Each ID now has its own.
 
 ## Test
 
-`scenario.TestAWriterThatTakesAReportOverPassesNoWave`
+`scenario.TestANewIDTakesTheApplianceThatHasReplacedACanary`, `scenario.TestAWriterThatTakesAReportOverPassesNoWave`
 
 ## Cost
 
-About 13 more bytes for each agent in a rollout in waves. An appliance that gets another name during a rollout counts as silent there.
+About 13 more bytes for each agent in a rollout in waves. An appliance that gets another name during a rollout vouches only under a new ID.
 A writer can still take a report over before the rollout, delete one, or write the records of the waves by hand. It can also commit to the objects itself.

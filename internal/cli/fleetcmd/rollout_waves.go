@@ -226,6 +226,7 @@ func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again s
 		cli.Note(c.Cmd, "no object is left, but the last wave has not passed, since none of its appliances has applied the change")
 	default:
 		cli.Note(c.Cmd, "stopped, since no appliance of wave %d has applied the change. %s", n.Wave, widen)
+		cli.Note(c.Cmd, "an appliance does not count for that if its object has changed since, or if it has taken another's place during this rollout: those need a new ID")
 	}
 	if n.Scheduled > 0 {
 		cli.Note(c.Cmd, "%s will still install the change in a later window, unless you revert it", cli.Plural(n.Scheduled, "scheduled appliance"))

@@ -289,9 +289,12 @@ func (r *reportFlags) mention(o ledgerlock.RolloutStatus, nth int) {
 func (r *reportFlags) mentionUnrecovered(objects []ledgerlock.RolloutStatus) {
 	r.mayHoldChange += len(objects)
 	for _, o := range objects[:min(len(objects), maxNamedMoved)] {
-		if o.Report == ledgerlock.RolloutFailed {
-			cli.Note(r.cmd, "failed: an appliance of %q has rejected the earlier contents: %q", o.Object, o.Error)
-		} else {
+		switch o.Report {
+		case ledgerlock.RolloutFailed:
+			cli.Note(r.cmd, "failed: an appliance of %q rejects the earlier contents: %q", o.Object, o.Error)
+		case ledgerlock.RolloutHeld:
+			cli.Note(r.cmd, "held: an appliance of %q keeps the change until a technician releases it", o.Object)
+		default:
 			cli.Note(r.cmd, "silent: an appliance of %q has never applied the earlier contents, and has yet to report on them", o.Object)
 		}
 	}

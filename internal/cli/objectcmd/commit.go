@@ -159,7 +159,11 @@ func checkAgents(c *cli.Invocation, ch change, id ledgerlock.ID) error {
 	if err != nil {
 		return fmt.Errorf("asking what the object's agents understand: %w", err)
 	}
-	return fleet.CheckAgents(c.Ctx, old, c.Labels)
+	read := func(ctx context.Context, object string, version ledgerlock.Version) ([]byte, error) {
+		value, err := c.GetVersion(ctx, object, version)
+		return value.Contents, err
+	}
+	return fleet.AgentCheck{Labels: c.Labels, Read: read}.Check(c.Ctx, old)
 }
 
 // concludeUnsent ends a run that has sent nothing.

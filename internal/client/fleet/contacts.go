@@ -44,6 +44,8 @@ type Contact struct {
 	owesReport bool
 	// watchedReport is the version of its report that the agent has found to lack nothing.
 	watchedReport shortHash
+	// owesEarlier means that the agent is silent in an earlier rollout, so that no wave excuses it.
+	owesEarlier bool
 	// level is that of the agent's build at its last contact, or 0.
 	level uint32
 }

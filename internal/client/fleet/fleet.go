@@ -280,7 +280,7 @@ func (f Fleet) checkWrite(prefix string) error {
 // fatal returns a call's error if the next object would fare no better, as with a full disk or a revoked profile.
 // It returns nil for those that hold for one shard, or one version, alone.
 func fatal(err error) error {
-	if errors.Is(err, link.ErrTooOld) || errors.Is(err, link.ErrRolledBack) || errors.Is(err, link.ErrDamaged) {
+	if errors.Is(err, link.ErrTooOld) || errors.Is(err, link.ErrRolledBack) || errors.Is(err, link.ErrDamaged) || errors.Is(err, ErrOldAgent) {
 		return nil
 	}
 	return err

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -63,21 +66,98 @@ func (v vouchers) cover(name string) bool {
 	return set.Get(VouchKey) == VouchValue
 }
 
-// CheckAgents returns ErrOldAgent unless an admin has vouched for each of some appliances that have OldAgent set.
-func CheckAgents(ctx context.Context, old []Appliance, labels func(context.Context) (*label.Directory, error)) error {
+// AgentCheck is what it takes to tell whether an agent that may be old is to get an envelope.
+type AgentCheck struct {
+	Labels func(context.Context) (*label.Directory, error)
+	Read   func(ctx context.Context, object string, version proof.Version) ([]byte, error)
+}
+
+// Refused returns those of some appliances with OldAgent that are to get none. An admin may have vouched for one. And one of
+// an unknown level that runs an envelope already has either opened that, or has no file left to lose.
+func (c AgentCheck) Refused(ctx context.Context, old []Appliance) ([]Appliance, error) {
 	if len(old) == 0 {
-		return nil
+		return nil, nil
 	}
-	vouched, err := readVouchers(ctx, labels)
+	vouched, err := readVouchers(ctx, c.Labels)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	old = slices.DeleteFunc(old, func(a Appliance) bool { return vouched.cover(a.Agent) })
-	if len(old) == 0 {
+	return slices.DeleteFunc(old, func(a Appliance) bool { return vouched.cover(a.Agent) || c.runsEnvelope(ctx, a) }), nil
+}
+
+// runsEnvelope reports false if it can't tell.
+func (c AgentCheck) runsEnvelope(ctx context.Context, a Appliance) bool {
+	if a.level > 0 || a.Applied == 0 {
+		return false
+	}
+	contents, err := c.Read(ctx, a.Object, a.Applied)
+	return err == nil && envelope.Is(contents)
+}
+
+// Check returns ErrOldAgent if any is refused.
+func (c AgentCheck) Check(ctx context.Context, old []Appliance) error {
+	refused, err := c.Refused(ctx, old)
+	if len(refused) > 0 {
+		return refusalOf(refused)
+	}
+	return err
+}
+
+func refusalOf(old []Appliance) error {
+	return fmt.Errorf("%w, and %d may be that old, such as %q on %q. fleet status marks them all. Upgrade them, or have an admin vouch for each that is new enough, "+
+		"which only an admin's profile or one with --rollouts can see: ledgerlock label NAME %s=%s", ErrOldAgent, len(old), old[0].Agent, old[0].Object, VouchKey, VouchValue)
+}
+
+// findRefused returns the refused appliances of some objects under a prefix.
+func (f Fleet) findRefused(ctx context.Context, prefix string, only func(object string) bool) ([]Appliance, error) {
+	var old []Appliance
+	err := f.Survey(ctx, Survey{Prefix: prefix, only: only, Progress: func(string, int, int) {}, Each: func(a Appliance) {
+		if a.OldAgent {
+			old = append(old, a)
+		}
+	}})
+	if err != nil {
+		return nil, fmt.Errorf("asking what the agents understand: %w", err)
+	}
+	read := func(ctx context.Context, object string, version proof.Version) ([]byte, error) {
+		return call(ctx, f, func(ctx context.Context) ([]byte, error) { return f.Client.Read(ctx, object, version) })
+	}
+	return AgentCheck{f.allLabels, read}.Refused(ctx, old)
+}
+
+// oldAgents is a revert's one survey of them. The job that sets begun makes it, and owns the results until it sets ended.
+type oldAgents struct {
+	begun, ended atomic.Bool
+	refused      []Appliance // These are in the order of their objects.
+	err          error
+}
+
+// checkEnvelope refuses to put an envelope back in the place of a plain file that an old agent follows.
+// If the change was an envelope too, its rollout has made that check.
+func (r *revert) checkEnvelope(ctx context.Context, object string, at step, earlier []byte, s *sweep) error {
+	if !envelope.Is(earlier) || at.enveloped || at.head > at.version {
 		return nil
 	}
-	return fmt.Errorf("%w, and %d may be that old, such as %q on %q. fleet status marks them all. Upgrade them, or have an admin vouch for each that is new enough: "+
-		"ledgerlock label NAME %s=%s", ErrOldAgent, len(old), old[0].Agent, old[0].Object, VouchKey, VouchValue)
+	change, err := r.readIfKept(ctx, object, at.version, s)
+	if envelope.Is(change.Contents) || fatal(err) != nil {
+		return fatal(err)
+	}
+	if old := &r.old; !old.begun.Swap(true) {
+		r.Runtime.Go(func() {
+			old.refused, old.err = r.findRefused(ctx, r.undone.under, nil)
+			old.ended.Store(true)
+		})
+	}
+	for ; !r.old.ended.Load(); s.answered() { // The survey has a time-out of its own.
+		if !host.Sleep(ctx, r.Runtime, minPoll) {
+			return context.Cause(ctx)
+		}
+	}
+	i, found := slices.BinarySearchFunc(r.old.refused, object, func(a Appliance, name string) int { return strings.Compare(a.Object, name) })
+	if found {
+		return refusalOf(r.old.refused[i : i+1])
+	}
+	return r.old.err
 }
 
 func (f Fleet) allLabels(ctx context.Context) (labels *label.Directory, err error) {
@@ -118,19 +198,11 @@ func (r *run) checkEnvelopes(ctx context.Context) error {
 			receivers[key] = true
 		}
 	}
-	var old []Appliance
-	err := r.Survey(ctx, Survey{
-		Prefix: r.Prefix, only: func(object string) bool { return receivers[keyOfName(object)] }, Progress: func(string, int, int) {},
-		Each: func(a Appliance) {
-			if a.OldAgent {
-				old = append(old, a)
-			}
-		},
-	})
-	if err != nil {
-		return fmt.Errorf("asking what the agents understand: %w", err)
+	refused, err := r.findRefused(ctx, r.Prefix, func(object string) bool { return receivers[keyOfName(object)] })
+	if len(refused) > 0 {
+		return refusalOf(refused)
 	}
-	return CheckAgents(ctx, old, r.allLabels)
+	return err
 }
 
 // mayBeOnTrial reports whether an agent whose report is not new may still go back from the version that it says it has applied.

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -76,17 +77,24 @@ func (o *origins) isUnfinished(ctx context.Context, p *plan) (bool, error) {
 	return !finished, err
 }
 
-// findHotfix reports whether a version is a hotfix, and whose: another name has made it outside any rollout.
+// findHotfix reports whether a version is a hotfix, and whose: another name has made it outside any rollout, and no run has found it in its file.
 // A revert's version is judged by the one that it brought back. If a retention has dropped that, it is a hotfix of nobody known.
 func (o *origins) findHotfix(ctx context.Context, object string, version Receipt, s *sweep) (author string, isHotfix bool, _ error) {
 	for !version.Deletes() {
 		found, err := o.of(ctx, version.ID)
-		if err != nil || !found.rollout {
-			return version.Author, version.Author != o.Identity.Name, err
-		}
-		restores, err := o.restores(ctx, object, version, found, s)
-		if err != nil || !restores {
+		if err != nil || !found.rollout && version.Author == o.Identity.Name {
 			return "", false, err
+		}
+		if found.rollout {
+			if restores, err := o.restores(ctx, object, version, found, s); err != nil || !restores {
+				return "", false, err
+			}
+		}
+		if copied, err := o.isCopied(ctx, object, version.Head); err != nil || copied {
+			return "", false, err
+		}
+		if !found.rollout {
+			return version.Author, true, nil
 		}
 		version, err = o.Client.Receipt(ctx, object, version.Head.Version-2)
 		if err != nil {
@@ -94,6 +102,48 @@ func (o *origins) findHotfix(ctx context.Context, object string, version Receipt
 		}
 	}
 	return "", false, nil
+}
+
+// copyRecord names the hidden object which says that a hotfix has been copied to its file. It is empty if the object's name leaves no room.
+// A commit to the object itself would say the same, but would run the hook, and take a canary's place without trying anything.
+func copyRecord(object string, hotfix proof.Head) string {
+	name := fmt.Sprintf("%s%scopied/%x", object, proof.RolloutRecordMark, hotfix.Hash[:keyBytes])
+	if len(name) > proof.MaxObjectName {
+		return ""
+	}
+	return name
+}
+
+func (o *origins) isCopied(ctx context.Context, object string, hotfix proof.Head) (bool, error) {
+	name := copyRecord(object, hotfix)
+	if name == "" {
+		return false, nil
+	}
+	_, err := o.Client.Receipt(ctx, name, 0)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, fatal(err)
+}
+
+// recordCopies stores that for the run's objects, so that the next change of their files may replace those hotfixes.
+func (r *run) recordCopies(ctx context.Context) error {
+	if r.counts.Unchanged == 0 || r.DryRun || r.PlanOnly || r.plan.aborted {
+		return nil
+	}
+	for _, batch := range batches(filter(r.ownUnchanged(), func(e entry) bool { return e.Copied }), batchSize) {
+		err := r.sweep(maxCalls, nil).run(ctx, len(batch), func(ctx context.Context, i int) error {
+			hotfix, err := r.Client.Receipt(ctx, batch[i].Object, batch[i].Start)
+			if name := copyRecord(batch[i].Object, hotfix.Head); err == nil && name != "" {
+				_, err = r.createOnce(ctx, name, r.ID, []byte("copied"))
+			}
+			return fatal(unlessGone(err))
+		})
+		if err != nil {
+			return fmt.Errorf("recording the hotfixes that have been copied: %w", err)
+		}
+	}
+	return nil
 }
 
 // restores reports whether a rollout's version has brought back the one before the last. Only its contents show that of a hidden rollout.

@@ -34,7 +34,7 @@ func (f Fleet) markPhase(ctx context.Context, p *plan, phase Phase) {
 	}
 }
 
-// restoredMark is set on a rollout whose revert is being reverted in turn. It ends PhaseReverted.
+// restoredMark is set on a rollout whose revert is being reverted in turn, or has turned out not to work. It ends PhaseReverted.
 const restoredMark Phase = "restored"
 
 // markRestored comes before a revert's commits. Those bring back every second rollout of the chain that it undoes.
@@ -54,6 +54,11 @@ func (r *revert) markPhases(ctx context.Context) {
 	}
 	if r.undone.under == r.undone.prefix && !r.leftChange {
 		r.markPhase(ctx, r.undone.plan, PhaseReverted)
+	}
+	if r.unrecovered && r.undone.name != "" {
+		if reverted, _ := r.hasMark(ctx, r.undone.name+string(PhaseReverted), r.undone.id); reverted {
+			r.markPhase(ctx, r.undone.plan, restoredMark)
+		}
 	}
 }
 

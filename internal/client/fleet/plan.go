@@ -67,6 +67,8 @@ type entry struct {
 	Doubtful bool `json:"doubtful,omitzero"`
 	// Unfinished is the rollout in waves that made an unchanged head, if that had not finished when this plan was made.
 	Unfinished proof.ID `json:"unfinished,omitzero"`
+	// Copied means that an unchanged head is a hotfix that has been copied to its file.
+	Copied bool `json:"copied,omitzero"`
 	// Ring is by the labels at the time of the plan.
 	Ring uint8 `json:"ring,omitzero"`
 }

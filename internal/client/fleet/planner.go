@@ -259,7 +259,8 @@ func (p planner) addDigest(ctx context.Context, e *entry, s *sweep) error {
 		return err
 	case isHotfix && !matches:
 		e.Skip, e.Author = skipHotfix, author
-	case isHotfix: // It has been copied to its file. The commit records that, so that the file's next change may replace it.
+	case isHotfix:
+		e.Skip, e.Copied = skipUnchanged, true
 	case matches:
 		maker, err := p.origins.of(ctx, head.ID)
 		if maker.unfinished {

@@ -57,7 +57,8 @@ func (t *tally) interpret(ctx context.Context, s source, report Authored, sweep 
 	if s.version == 0 || keyOfName(report.Author) == owner {
 		read, err = t.interpretGenuine(ctx, s, outcomes, owner, sweep)
 	}
-	if err == nil && read.status == Applied && outcomes[0].Version == s.about.version && !parsed.isNew() {
+	awaited := s.about.stake == ownCommit || s.about.stake == inherited
+	if err == nil && awaited && read.status == Applied && outcomes[0].Version == s.about.version && !parsed.isNew() {
 		var doubted bool
 		doubted, err = t.mayBeOnTrial(ctx, s, sweep)
 		if doubted {

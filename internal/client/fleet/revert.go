@@ -37,14 +37,18 @@ type revert struct {
 
 	// These say whether any object has been left without a verdict, and whether any may still hold the change.
 	undecided, leftChange bool
+	// unrecovered means that an appliance may still run the change, though its object has been put back.
+	unrecovered bool
 	// putBacks has the objects that hold their earlier contents again, by this revert or not.
 	putBacks []putBack
+	old      oldAgents
 }
 
 // step is the version that is to be undone on one object, and that object's head when the rollout was aborted.
 // It is zero for an object that the abort has passed by.
 type step struct {
 	version, head proof.Version
+	enveloped     bool // The version is known to be an envelope.
 	tooOld        bool // The rollout's ID is too old to tell there, so there is no version.
 }
 
@@ -162,7 +166,7 @@ func (r *revert) abort(ctx context.Context) (others []string, err error) {
 	err = r.judge.askAll(ctx, rest, r.Client.Resolve, r.ticker("closing", r.undone.count), func(s Status) {
 		tooOld := s.State == TooOld && (old == nil || old.aimsAt(s.Object))
 		chosen := s.State == Committed || s.State == Unknown || tooOld
-		r.chosen[asked[0]], r.steps[asked[0]], asked = chosen, step{s.Version, s.head, tooOld}, asked[1:]
+		r.chosen[asked[0]], r.steps[asked[0]], asked = chosen, step{version: s.Version, head: s.head, tooOld: tooOld}, asked[1:]
 		switch s.State {
 		case Unknown:
 			r.unknown[s.Object] = s.Cause
@@ -285,8 +289,12 @@ func (r *revert) mayCommit(ctx context.Context, object string, at step) bool {
 }
 
 // putBack commits an object's earlier contents, unless the revert has been aborted.
-func (r *revert) putBack(ctx context.Context, object string, at step, earlier []byte, done func(Status)) {
+func (r *revert) putBack(ctx context.Context, object string, at step, earlier []byte, s *sweep, done func(Status)) {
 	answered := func(a Answer, err error) { done(revertStatus(object, at, "", a, err)) }
+	if err := r.checkEnvelope(ctx, object, at, earlier, s); err != nil {
+		answered(Answer{}, err)
+		return
+	}
 	switch err := r.aborts.admit(ctx, object); {
 	case errors.Is(err, errAborted):
 		answered(r.Client.Resolve(ctx, object, r.plan.id))
@@ -344,7 +352,7 @@ func (r *revert) revert(ctx context.Context, e entry, at step, s *sweep, done fu
 	case err != nil:
 		answered(Answer{}, err)
 	default:
-		r.putBack(ctx, object, at, earlier, done)
+		r.putBack(ctx, object, at, earlier, s, done)
 	}
 }
 

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -24,13 +27,15 @@ type recovery struct {
 	*putBack
 	report string
 	marker proof.Version
-	// state is Applied if the appliance is rid of the change, and Failed if it has rejected the head. If it has yet to say,
+	// state is Applied if the appliance is rid of the change, Failed if it has rejected the head, and Held if it is held with the change. If it has yet to say,
 	// it is Behind if it has applied the earlier contents before, and otherwise Silent.
 	state   State
 	failure string
+	// trial is that which the appliance has under way, or 0.
+	trial time.Duration
 }
 
-// checkAppliances names the objects whose appliances may go on running the change. It waits up to the idle time-out for those that
+// checkAppliances names the objects whose appliances may go on running the change. It waits up to the idle time-out, and any trial, for those that
 // have yet to say. One that has applied the earlier contents before is waited for only if it is online, and is named only if it fails.
 func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
 	if r.undecided || len(r.putBacks) == 0 {
@@ -40,31 +45,42 @@ func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	var doubted []recovery
+	var doubted, unheard []recovery
 	for i := range r.putBacks {
 		for _, agent := range listed.on(r.putBacks[i].object) {
 			doubted = append(doubted, recovery{putBack: &r.putBacks[i], report: agent.name, marker: agent.marker, state: Silent})
 		}
 	}
-	for end := r.Runtime.Elapsed() + r.IdleTimeout; ; {
+	for began := r.Runtime.Elapsed(); ; {
 		s := r.contentsSweep(r.ticker("reading reports", len(doubted)))
 		if err := s.run(ctx, len(doubted), func(ctx context.Context, i int) error { return r.readRecovery(ctx, &doubted[i], s) }); err != nil {
 			return err
 		}
-		doubted, err = r.stillDoubted(ctx, doubted)
+		var absent []recovery
+		doubted, absent, err = r.stillDoubted(ctx, doubted)
 		if err != nil {
 			return err
 		}
-		if r.Runtime.Elapsed() >= end || !slices.ContainsFunc(doubted, func(a recovery) bool { return a.state != Failed }) {
+		unheard = append(unheard, absent...)
+		waited := r.Runtime.Elapsed() - began
+		isAwaited := func(a recovery) bool {
+			return (a.state == Silent || a.state == Behind) && waited < r.IdleTimeout+2*a.trial
+		}
+		if r.IdleTimeout == 0 || !slices.ContainsFunc(doubted, isAwaited) {
 			break
 		}
 		if !host.Sleep(ctx, r.Runtime, watchPoll) {
 			return context.Cause(ctx)
 		}
 	}
+	doubted = append(doubted, unheard...)
+	if err := r.doubtFinals(ctx, doubted); err != nil {
+		return err
+	}
 	doubted = slices.DeleteFunc(doubted, func(a recovery) bool { return a.state == Behind })
+	slices.SortStableFunc(doubted, func(a, b recovery) int { return strings.Compare(a.object, b.object) })
 	for _, a := range slices.CompactFunc(doubted, func(a, b recovery) bool { return a.object == b.object }) {
-		r.leftChange = true
+		r.leftChange, r.unrecovered = true, true
 		i, listed := slices.BinarySearchFunc(report.Objects, a.object, func(s Status, name string) int { return strings.Compare(s.Object, name) })
 		if listed {
 			report.Objects[i].MayHoldChange = true
@@ -76,19 +92,41 @@ func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
 	return nil
 }
 
-// stillDoubted leaves out the appliances that are rid of the change, and those that are only Behind, and are not online.
-func (r *revert) stillDoubted(ctx context.Context, doubted []recovery) ([]recovery, error) {
+// stillDoubted leaves out the appliances that are rid of the change, and sets apart those that are only Behind, and are not online.
+func (r *revert) stillDoubted(ctx context.Context, all []recovery) (doubted, absent []recovery, _ error) {
 	var behind []reportOn
-	for _, a := range doubted {
+	for _, a := range all {
 		if a.state == Behind {
 			behind = append(behind, reportOn{a.report, a.object})
 		}
 	}
 	online := map[reportOn]bool{}
 	err := r.eachContact(ctx, slices.Values(behind), func(agent reportOn, c Contact) { online[agent] = c.Presence == Online })
-	return slices.DeleteFunc(doubted, func(a recovery) bool {
-		return a.state == Applied || a.state == Behind && !online[reportOn{a.report, a.object}]
-	}), err
+	for _, a := range all {
+		if a.state == Behind && !online[reportOn{a.report, a.object}] {
+			absent = append(absent, a)
+		} else if a.state != Applied {
+			doubted = append(doubted, a)
+		}
+	}
+	return doubted, absent, err
+}
+
+// doubtFinals makes the appliances that are Behind count as Failed if the change had a final approval, after which they take no earlier one.
+func (r *revert) doubtFinals(ctx context.Context, doubted []recovery) error {
+	s, approvals := r.contentsSweep(nil), &approval.Checker{Remembers: 1}
+	return s.run(ctx, len(doubted), func(ctx context.Context, i int) error {
+		a := &doubted[i]
+		if a.state != Behind {
+			return nil
+		}
+		change, err := r.readIfKept(ctx, a.object, a.change, s)
+		opened, damaged := envelope.Open(change.Contents)
+		if damaged == nil && opened.Approval != nil && approvals.Check(a.object, opened).Final {
+			a.state, a.failure = Failed, "the change was approved as final, so its agent will refuse an earlier approval"
+		}
+		return fatal(err)
+	})
 }
 
 func (r *revert) readRecovery(ctx context.Context, a *recovery, s *sweep) error {
@@ -97,7 +135,11 @@ func (r *revert) readRecovery(ctx context.Context, a *recovery, s *sweep) error 
 	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDeleted) {
 		return fatal(unlessGone(err)) // The appliance stays in doubt.
 	}
-	a.state, a.failure = a.judge(ParseReport(report.Contents, a.object))
+	outcomes := ParseReport(report.Contents, a.object)
+	a.state, a.failure = a.judge(outcomes)
+	if a.state == Silent && len(outcomes) > 0 {
+		a.trial = outcomes[0].trial()
+	}
 	if a.state == Applied || a.state == Behind {
 		return nil
 	}
@@ -124,6 +166,8 @@ func (p *putBack) judge(outcomes []Outcome) (_ State, failure string) {
 		return Failed, Clip(revert.Error)
 	case revert.Status == Failed:
 		return Applied, ""
+	case len(outcomes) > 0 && outcomes[0].Status == Held && (LastApplied(outcomes) >= p.change || change.Status == Failed || change.Status == Confirming):
+		return Held, ""
 	case change.Status == "" && earlier.Status != Failed: // It has not had the change, and has nothing against the earlier contents.
 		return Applied, ""
 	case earlier.Status != Applied && LastApplied(outcomes) != p.change-1:

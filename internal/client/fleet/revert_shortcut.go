@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -42,7 +43,7 @@ func (r *revert) revertAdvanced(ctx context.Context, e entry, s *sweep, done fun
 		pair := r.Client.ReadPair(ctx, e.Object, e.Start)
 		s.holdsBytes(max(len(pair.Before), len(pair.After)))
 		if pair.ID == r.undone.id && sha256.Sum256(pair.After) == cmp.Or(e.Digest, r.undone.Change.Digest) {
-			r.putBack(ctx, e.Object, step{version: e.Start + 1, head: e.Start + 1}, pair.Before, done)
+			r.putBack(ctx, e.Object, step{version: e.Start + 1, head: e.Start + 1, enveloped: envelope.Is(pair.After)}, pair.Before, s, done)
 			return
 		}
 	}

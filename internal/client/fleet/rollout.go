@@ -86,6 +86,9 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 			return r.counts, err
 		}
 	}
+	if err := r.recordCopies(ctx); err != nil {
+		return r.counts, err
+	}
 	var stopped error
 	switch {
 	case r.DryRun || r.PlanOnly:

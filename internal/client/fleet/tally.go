@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -106,6 +105,8 @@ type tally struct {
 	// The vouchers are read once any reading has an oldAgent.
 	vouchers      vouchers
 	needsVouchers atomic.Bool
+	// provenNew has the markers of those of them whose connections have shown that they are not old.
+	provenNew map[nameKey]bool
 }
 
 // commit is a version with the rollout's contents. The rollout has made it, unless its stake says otherwise.
@@ -170,6 +171,7 @@ type source struct {
 	// isNewcomer means that the object had other agents when the rollout came to it. Any of its writers can add one, so this one vouches for nothing.
 	isNewcomer bool
 	vouchers   vouchers
+	provenNew  bool
 }
 
 // weight orders what an agent can have made of a version, from the best to the worst.
@@ -187,7 +189,7 @@ const (
 )
 
 func (f Fleet) newTally(log *waveLog) *tally {
-	return &tally{Fleet: f, log: log, moved: map[string]Head{}}
+	return &tally{Fleet: f, log: log, moved: map[string]Head{}, provenNew: map[nameKey]bool{}}
 }
 
 // said returns the last reading of a source, or the zero one.
@@ -271,7 +273,7 @@ func (t *tally) statusOf(listed reportIndex, c commit) Status {
 // weigh tells what the agent has made of the version, as far as that counts for the rollout's stake in the object.
 func (s source) weigh() (weight, State, Silence) {
 	said := s.said()
-	if s.vouchers.cover(said.oldAgent) {
+	if s.provenNew || s.vouchers.cover(said.oldAgent) {
 		said.oldAgent = ""
 	}
 	weight, report, silence := weigh(said, s.absence, s.contact)
@@ -341,12 +343,12 @@ func weigh(said reading, absent absence, contact contactState) (weight, State, S
 func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source] {
 	return func(yield func(source) bool) {
 		for i, c := range commits {
-			reports, log := listed.on(c.object), cmp.Or(c.maker, t.log)
+			reports, log := listed.on(c.object), t.log
 			for j, r := range reports {
 				key := r.key()
 				s := source{
 					reportOn: reportOn{r.name, c.object}, reportHeads: r.reportHeads, listed: &reports[j], about: &commits[i],
-					absence: t.absenceOf(key, &commits[i]).Absence, contact: t.contacts[key], enlisted: log.owners[key], vouchers: t.vouchers,
+					absence: t.absenceOf(key, &commits[i]).Absence, contact: t.contacts[key], enlisted: log.owners[key], vouchers: t.vouchers, provenNew: t.provenNew[key],
 				}
 				s.isNewcomer = s.enlisted == 0 && len(reports) > 1 && log.hasEnlisted(reports)
 				if !r.deleted && !yield(s) {

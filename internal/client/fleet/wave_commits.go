@@ -1,12 +1,14 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
 	"slices"
 	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -124,11 +126,33 @@ func (w *waves) isWithdrawn(ctx context.Context, c commit, s *sweep) (bool, erro
 		return false, err
 	}
 	before, err := w.readIfKept(ctx, c.object, c.version-1, s)
-	if err != nil || before.Head.Version == 0 || !head.Matches(before.Contents) {
+	if err != nil || before.Head.Version == 0 {
+		return false, err
+	}
+	isBack, err := w.hasPayloadOf(ctx, c.object, head, before.Contents, s)
+	if err != nil || !isBack {
 		return false, err
 	}
 	own, err := w.Client.Receipt(ctx, c.object, c.version)
-	return err == nil && !own.Matches(before.Contents), err
+	if err != nil {
+		return false, err
+	}
+	neverLeft, err := w.hasPayloadOf(ctx, c.object, own, before.Contents, s)
+	return err == nil && !neverLeft, err
+}
+
+// hasPayloadOf reports whether a version gives an appliance the same files as some contents, whatever approval either has.
+func (f Fleet) hasPayloadOf(ctx context.Context, object string, version Receipt, contents []byte, s *sweep) (bool, error) {
+	if version.Matches(contents) {
+		return true, nil
+	}
+	read, err := f.readIfKept(ctx, object, version.Head.Version, s)
+	if err != nil || read.Head.Version == 0 {
+		return false, err
+	}
+	one, damaged := envelope.Open(read.Contents)
+	other, otherDamaged := envelope.Open(contents)
+	return damaged == nil && otherDamaged == nil && bytes.Equal(one.Payload, other.Payload), nil
 }
 
 // isNamed reports whether an object is one of the run's own.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // This file asks the nodes who is in touch: before a wave's commits, after them, and once the wave has been watched.
@@ -47,6 +48,9 @@ func (w *waves) contactsOf(ctx context.Context, agents []reportOn) ([]Contact, e
 
 // before returns what is to be recorded of an agent before its commit.
 func (c Contact) before() absentee {
+	if c.owesEarlier {
+		return absentee{}
+	}
 	switch c.found {
 	case pb.Contact_ONLINE:
 		return absentee{}
@@ -76,11 +80,12 @@ func (c Contact) showsAbsence(a absentee) bool {
 func (w *waves) enter(ctx context.Context, batch []target) error {
 	var objects []nameKey
 	var agents []reportOn
+	starts := map[string]proof.Version{}
 	for _, t := range batch {
 		if w.closes(t) {
 			continue
 		}
-		objects = append(objects, keyOfName(t.Object))
+		objects, starts[t.Object] = append(objects, keyOfName(t.Object)), t.Start
 		for _, r := range w.listed.on(t.Object) {
 			if !r.deleted {
 				agents = append(agents, reportOn{r.name, t.Object})
@@ -98,11 +103,67 @@ func (w *waves) enter(ctx context.Context, batch []target) error {
 		if w.entered = w.log.open; err != nil {
 			return waveRecord{}, err
 		}
+		if err := w.denyOwedExcuses(ctx, agents, contacts, starts); err != nil {
+			return waveRecord{}, err
+		}
 		news, err := w.absencesBefore(ctx, agents, contacts)
 		// An object of a wave that has passed has committed, and must not vouch for a later wave.
 		joining := slices.DeleteFunc(slices.Clone(objects), func(key nameKey) bool { return w.log.has(key) && int(w.log.waveOf[key]) < w.log.open })
 		return waveRecord{Wave: w.log.open, Objects: joining, Agents: news}, err
 	})
+}
+
+// denyOwedExcuses marks the agents that are off, and silent in the unfinished rollout that made their heads.
+// That change may have cut them off, and this one may still have it, so they stay silent here too.
+func (w *waves) denyOwedExcuses(ctx context.Context, agents []reportOn, contacts []Contact, starts map[string]proof.Version) error {
+	var off []int
+	for i, agent := range agents {
+		if contacts[i].before().Absence.mayExcuse() && starts[agent.object] > 0 {
+			off = append(off, i)
+		}
+	}
+	makers, outcomes, s := make([]proof.ID, len(off)), make([]Outcome, len(off)), w.contentsSweep(nil)
+	err := s.run(ctx, len(off), func(ctx context.Context, n int) (err error) {
+		agent := agents[off[n]]
+		makers[n], outcomes[n], err = w.findUnfinished(ctx, agent, starts[agent.object], s)
+		return fatal(unlessGone(err))
+	})
+	for n := 0; n < len(off) && err == nil; n++ {
+		if makers[n] == (proof.ID{}) {
+			continue
+		}
+		if w.makers[makers[n]] == nil {
+			w.makers[makers[n]], err = w.readWaveLog(ctx, makers[n])
+		}
+		if err == nil {
+			c, absent := &contacts[off[n]], w.makers[makers[n]].absences[agents[off[n]].key()]
+			excused := absent.Absence.mayExcuse() && !c.showsReturn(absent)
+			reported := outcomes[n].Status == Failed || outcomes[n].Status == Applied && absent.Absence != lostInWatch
+			c.owesEarlier = !excused && !reported
+		}
+	}
+	return err
+}
+
+// findUnfinished returns the other rollout that made a version, if that is unfinished, and what an agent has said of the version.
+func (w *waves) findUnfinished(ctx context.Context, agent reportOn, version proof.Version, s *sweep) (proof.ID, Outcome, error) {
+	head, err := w.Client.Receipt(ctx, agent.object, version)
+	if errors.Is(err, ErrNotFound) || head.ID == w.ID {
+		return proof.ID{}, Outcome{}, nil
+	} else if err != nil {
+		return proof.ID{}, Outcome{}, err
+	}
+	maker, err := w.origins.of(ctx, head.ID)
+	if err != nil || !maker.unfinished {
+		return proof.ID{}, Outcome{}, err
+	}
+	report, err := w.Client.ReadAuthored(ctx, agent.report, 0)
+	s.holds(report.Contents)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeleted) {
+		err = nil
+	}
+	made := commit{hash: shortHash(head.Head.Hash[:])}
+	return head.ID, made.outcomeIn(ParseReport(report.Contents, agent.object)), err
 }
 
 // absencesBefore returns what the contacts add to the records. Another run may have committed to an object meanwhile,
@@ -144,10 +205,15 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 	back, contacts := map[nameKey]absentee{}, map[nameKey]contactState{}
 	afterLoss := t.Client.MayHaveLost()
 	var unvouched []source
+	doubtedLevels := map[nameKey]bool{}
 	makers := map[nameKey]*waveLog{} // These have recorded the absence of an agent.
 	agents := t.agentsWith(listed, commits, func(s source) bool {
 		if s.absence != inTouch && t.log.absences[s.key()].Absence == inTouch {
 			makers[s.key()] = s.about.maker
+		}
+		if s.said().oldAgent != "" {
+			doubtedLevels[s.key()] = true
+			return true
 		}
 		return s.needsContact(everyAgent)
 	})
@@ -165,6 +231,9 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 			if afterLoss && r.name == agent.report && r.version > 0 && !c.sharesReport && !c.vouchesFor(r.reportHeads) {
 				unvouched = append(unvouched, source{reportOn: agent, reportHeads: r.reportHeads, listed: &r})
 			}
+		}
+		if c.level >= envelopeLevel && doubtedLevels[key] {
+			t.provenNew[key] = true
 		}
 		switch {
 		case c.sharesReport:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Where a run stands follows from how many objects have committed. Whether it may go on follows from their reports, and from
@@ -55,6 +56,8 @@ type waves struct {
 	// unjudged has the objects whose shards can't tell whether the ID has committed there, as after a loss.
 	unjudged map[nameKey]bool
 
+	// makers has the records of some earlier rollouts. Only the goroutine that enters objects in a wave uses it.
+	makers map[proof.ID]*waveLog
 	// withdrawn says of some later heads whether they take the change back.
 	withdrawn map[Head]bool
 
@@ -69,7 +72,7 @@ type waves struct {
 func (r *run) commitInWaves(ctx context.Context) error {
 	w := &waves{
 		run: r, tally: r.newTally(r.log), named: slices.Sorted(slices.Values(r.Objects)), objects: r.counts.Objects - len(r.changed) - r.hotfixes,
-		unjudged: map[nameKey]bool{}, withdrawn: map[Head]bool{}, unchanged: new(unchanged),
+		unjudged: map[nameKey]bool{}, withdrawn: map[Head]bool{}, unchanged: new(unchanged), makers: map[proof.ID]*waveLog{},
 	}
 	r.committed = slices.Grow(r.committed, r.left)
 	err := w.commitAll(ctx)

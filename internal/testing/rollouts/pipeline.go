@@ -49,13 +49,15 @@ type pipeline struct {
 	// changes are the rollouts and reverts so far, and reverts has the ID of each one's revert.
 	changes []ledgerlock.ID
 	reverts map[ledgerlock.ID]ledgerlock.ID
-	events  []string
-	seen    map[string]int
+	// copied has the hotfixes that a run has had among its files.
+	copied map[string]bool
+	events []string
+	seen   map[string]int
 }
 
 // PlayPipeline takes so many random steps, and returns how often each kind of result has come up.
 func PlayPipeline(t *testing.T, site Site, random *rand.Rand, steps int) map[string]int {
-	m := &pipeline{Site: site, t: t, random: random, reverts: map[ledgerlock.ID]ledgerlock.ID{}, seen: map[string]int{}}
+	m := &pipeline{Site: site, t: t, random: random, reverts: map[ledgerlock.ID]ledgerlock.ID{}, seen: map[string]int{}, copied: map[string]bool{}}
 	m.files = slices.Repeat([]string{"first"}, len(Followers))
 	m.before = m.files
 	for step := 0; step < steps && !t.Failed(); step++ {
@@ -128,6 +130,9 @@ func (m *pipeline) start(spec ledgerlock.Rollout) *run {
 	spec.ID, spec.MaxFailed = m.NewID(), m.random.IntN(3)
 	spec.Waves = [][]ledgerlock.RolloutWave{{{Selector: "ring=canary"}, {Percent: 100}}, {{Objects: 1}, {Percent: 100}}}[m.random.IntN(2)]
 	m.note("%s ships %q in the waves %v, with a limit of %d", spec.ID, m.files, spec.Waves, spec.MaxFailed)
+	for _, contents := range m.files {
+		m.copied[contents] = true
+	}
 	r := &run{Rollout: spec}
 	r.kill = m.Ship(spec, m.files, func(n ledgerlock.RolloutCounts, err error) {
 		if err != nil {
@@ -202,8 +207,7 @@ func (m *pipeline) hotfixed() map[int]bool {
 			history = history[:len(history)-2]
 		}
 		head := history[len(history)-1]
-		isFirst := slices.IndexFunc(history, func(v Version) bool { return v.Contents == head.Contents }) == len(history)-1
-		if strings.HasPrefix(head.Contents, "hotfix") && isFirst {
+		if strings.HasPrefix(head.Contents, "hotfix") && !m.copied[head.Contents] {
 			hotfixed[object] = true
 		}
 	}

@@ -15,7 +15,7 @@ import (
 type modelVersion struct {
 	contents, author string // The contents are empty in a deletion.
 	rollout          ledgerlock.ID
-	reverts          bool
+	reverts, copied  bool
 }
 
 // hotfixModel mixes two names' rollouts of files, commits, deletions and reverts at random, and predicts every answer.
@@ -95,19 +95,20 @@ func (m *hotfixModel) rollOut(name string) {
 		files[object] = m.contents()
 		head := m.history[object][len(m.history[object])-1]
 		made := m.history[object]
-		for made[len(made)-1].reverts {
+		for made[len(made)-1].reverts && !made[len(made)-1].copied {
 			made = made[:len(made)-2]
 		}
 		origin := made[len(made)-1]
-		isHotfix := origin.contents != "" && origin.author != name && origin.rollout == ledgerlock.ID{}
+		isHotfix := origin.contents != "" && !origin.copied && origin.author != name && origin.rollout == ledgerlock.ID{}
 		switch {
-		case head.contents == files[object] && !isHotfix:
-		case head.contents != files[object] && isHotfix && !overwrite:
+		case head.contents == files[object]:
+			m.history[object][len(m.history[object])-1].copied = head.copied || isHotfix
+		case isHotfix && !overwrite:
 			want = append(want, object+" by "+origin.author)
 			m.seen["left alone"]++
 		default:
 			m.seen[fmt.Sprint("replaced, as a hotfix: ", isHotfix)]++
-			m.history[object] = append(m.history[object], modelVersion{files[object], name, id, false})
+			m.history[object] = append(m.history[object], modelVersion{files[object], name, id, false, false})
 		}
 	}
 	var left []string
@@ -152,7 +153,7 @@ func (m *hotfixModel) revert(name string, rollout ledgerlock.ID) {
 			want = append(want, object+" created false")
 		default:
 			want = append(want, object+" reverted false")
-			m.history[object] = append(history, modelVersion{history[at-1].contents, name, id, true})
+			m.history[object] = append(history, modelVersion{history[at-1].contents, name, id, true, false})
 			m.seen["reverted"]++
 		}
 	}

@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -178,7 +181,10 @@ func TestAnApplianceThatIsOffHoldsUpNoLaterRollout(t *testing.T) {
 	f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Fails, rollouts.Applies)
 	f.putInRings(0, 0, 1, 1)
 	f.setWaves("ring=0;100%")
-	f.ships("4 committed, 1 failed, 0 silent, stopped: failed", "new", "new", "new", "new")
+	f.plan = filesOf(f.plan, "new", "new", "new", "new")
+	must.Equal(t, f.finish(f.startRun(f.operator())).Stopped, ledgerlock.StoppedFailed)
+	f.RunFor(time.Second)
+	f.shows("applied off failed applied")
 	each(f.nodes, (*server).restart)
 	f.RunFor(overdue)
 	f.ships("1 committed, 0 failed, 0 silent, stopped: ", "new", "new", "mended", "new")
@@ -324,4 +330,89 @@ func TestARevertWaitsForAnApplianceThatNowRefusesItsEarlierContents(t *testing.T
 	s.finish(s.startRun(s.ci))
 	s.refused = "first"
 	must.Equal(t, len(must.Get(s.Revert(s.plan.ID, s.newID())).Unrecovered), 1)
+}
+
+func TestACopiedHotfixTakesNoCanarysPlace(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Fails, rollouts.Fails)
+	f.writerNamed("tech", "fleet/").putTo(configOf(0), "hotfix")
+	f.setWaves("1,100%")
+	f.ships("1 committed, 1 failed, 0 silent, stopped: failed", "hotfix", "new", "new")
+	f.ships("2 committed, 0 failed, 0 silent, stopped: ", "hotfix, and more", "old", "old")
+}
+
+func TestNoLaterRolloutExcusesTheCanaryThatAnUnfinishedOneHasCutOff(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.IsCutOff, rollouts.IsOff, rollouts.Applies)
+	f.setWaves("3,100%")
+	for _, contents := range []string{"new", "newer", "newest"} {
+		f.ships("3 committed, 0 failed, 1 silent, stopped: silent", contents, contents, contents, contents)
+		f.RunFor(overdue)
+	}
+}
+
+func TestANewIDTakesTheApplianceThatHasReplacedACanary(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsCutOff, rollouts.Applies)
+	f.putInRings(0, 1)
+	f.setWaves("ring=0;100%")
+	f.ships("1 committed, 0 failed, 1 silent, stopped: silent", "new", "new")
+	f.agents[0].Kill()
+	get(f.admin, func(ctx context.Context) (ledgerlock.Verdict, error) { return f.admin.Delete(ctx, "fleet/a0/status") })
+	f.startAgentAt(f.newPlace(), 0, "status2", rollouts.Applies)
+	f.RunFor(time.Second)
+	f.ships("1 committed, 0 failed, 0 silent, stopped: ", "new", "new")
+}
+
+func TestANewApprovalOfTheEarlierFilesTakesARolloutBack(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
+	approved := func(approval, file string) string { return string(envelope.Approved([]byte(approval), []byte(file))) }
+	f.setWaves("1,100%")
+	f.plan = filesOf(f.plan, approved("first", "new"), approved("first", "new"))
+	f.plan.Watch = 10 * time.Second
+	running := f.startUntilWatching(1)
+	f.plan.Watch = 0
+	f.ships("1 committed, 0 failed, 0 silent, stopped: ", approved("second", "old"), "old")
+	f.ends(running, "1 committed, 0 failed, 0 silent, stopped: withdrawn")
+}
+
+func TestARevertNamesAnApplianceThatIsHeldWithTheChange(t *testing.T) {
+	w := newWaveRig(t, 1)
+	name, contents := w.plan.Objects[0], []byte(nil)
+	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+	for i, status := range []fleet.State{fleet.Applied, fleet.Applied, fleet.Held} {
+		version := min(i+1, 2)
+		contents = fleet.AddToReport(contents, name, fleet.Outcome{Status: status, Version: ledgerlock.Version(version), ID: w.plan.ID, Hash: ledgerlock.Hash{byte(version)}})
+	}
+	w.agents.putTo(fleet.ReportMarker(name+"/status", name), w.marker(name+"/status", name))
+	w.agents.putTo(name+"/status", string(contents))
+	must.Equal(t, must.Get(w.agents.revert(w.plan.ID, w.newID()).wait()).Unrecovered[0].Report, fleet.Held)
+}
+
+func TestARevertSendsNoEnvelopeToAnAgentThatMayNotOpenIt(t *testing.T) {
+	w := newWaveRig(t, 2)
+	for _, name := range w.plan.Objects {
+		w.agents.putTo(name, string(envelope.Approved([]byte("approval"), []byte("old"))))
+	}
+	w.plan.Waves = nil
+	must.Get(w.agents.rollout(w.plan).wait())
+	w.reportAsOld(0, fleet.Outcome{Status: fleet.Applied})
+	objects := must.Get(w.agents.revert(w.plan.ID, w.newID()).wait()).Objects
+	must.Equal(t, fmt.Sprint(errors.Is(objects[0].Cause, ledgerlock.ErrOldAgent), " ", objects[1].State), "true reverted")
+}
+
+func TestAnAgentThatRunsAnEnvelopeGetsTheNext(t *testing.T) {
+	w := newWaveRig(t, 1)
+	w.agents.putTo(w.plan.Objects[0], string(envelope.Approved([]byte("approval"), []byte("old"))))
+	w.reportAsOld(0, fleet.Outcome{Status: fleet.Applied})
+	w.plan.Waves, w.plan.Contents = nil, envelope.Approved([]byte("approval"), []byte("new"))
+	must.Equal(t, must.Get(w.agents.rollout(w.plan).wait()).Committed, 1)
+}
+
+func TestTheConnectionOfAnAgentShowsThatItsSuccessIsFinal(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsHeld)
+	f.runs(ledgerlock.StoppedUnproven, "held")
+	head := get(f.admin, func(ctx context.Context) (ledgerlock.Head, error) { return f.admin.Head(ctx, configOf(0)) })
+	for _, status := range []fleet.State{fleet.Confirming, fleet.Applied} {
+		report := fleet.AgentReport{Format: 1, Object: configOf(0), Outcome: fleet.Outcome{Status: status, Version: head.Version, Hash: head.Hash, ID: f.plan.ID}}
+		f.writerNamed("a0", "fleet/a0/").putTo("fleet/a0/status", string(must.Get(json.Marshal(report))))
+	}
+	f.runs("", "applied")
 }
