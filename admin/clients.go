@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"time"
 
@@ -172,11 +173,15 @@ func (c *Client) ConfirmAccess(ctx context.Context, number uint64) error {
 	if err := c.awaitRevocations(ctx, m); err != nil { // An interrupted revocation is listed, and may not be in force yet.
 		return err
 	}
-	if _, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Confirm{Confirm: number}}); err != nil {
+	if _, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Confirm{Confirm: number}}); err != nil {
 		return err
 	}
-	if m, err = c.pool.ChangeMap(ctx, new(pb.MapChange)); err != nil {
-		return err
+	m, err = c.pool.ChangeMap(ctx, new(pb.MapChange))
+	if err == nil {
+		err = c.awaitRevocations(ctx, m)
 	}
-	return c.recorded(ctx, c.awaitRevocations(ctx, m))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMayBeChanged, err)
+	}
+	return c.recorded(ctx, nil)
 }

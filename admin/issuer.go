@@ -56,7 +56,7 @@ func (c *Client) SetGrace(ctx context.Context, grace time.Duration) (Issuer, err
 	// The revision keeps a copy of the request that arrives late from undoing a later call.
 	for err == nil && (reply.Issuer.GetGrace().GetMs() != grace.Milliseconds() || newestKey(reply) == nil) {
 		next := &pb.Grace{Ms: grace.Milliseconds(), Revision: reply.Issuer.GetGrace().GetRevision() + 1}
-		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Grace{Grace: next}})
+		reply, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Grace{Grace: next}})
 	}
 	return issuerOf(reply), c.recorded(ctx, err)
 }
@@ -70,7 +70,7 @@ func (c *Client) AllowRenewal(ctx context.Context, patterns []string) (Issuer, e
 	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	for err == nil && !slices.Equal(reply.Issuer.GetRenewers().GetPatterns(), patterns) {
 		next := &pb.Renewers{Patterns: patterns, Revision: reply.Issuer.GetRenewers().GetRevision() + 1}
-		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Renewers{Renewers: next}})
+		reply, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Renewers{Renewers: next}})
 	}
 	return issuerOf(reply), c.recorded(ctx, err)
 }
@@ -79,7 +79,7 @@ func (c *Client) AllowRenewal(ctx context.Context, patterns []string) (Issuer, e
 func (c *Client) ReplaceIssuer(ctx context.Context) (Issuer, error) {
 	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	for old := newestKey(reply); err == nil && slices.Equal(newestKey(reply), old); {
-		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_ReplaceIssuer{ReplaceIssuer: old}})
+		reply, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_ReplaceIssuer{ReplaceIssuer: old}})
 	}
 	return issuerOf(reply), c.recorded(ctx, err)
 }
@@ -98,7 +98,7 @@ func (c *Client) restoreIssuerKey(ctx context.Context) error {
 func (c *Client) RetireIssuers(ctx context.Context) (Issuer, error) {
 	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	if err == nil {
-		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RetireIssuersBefore{RetireIssuersBefore: newestKey(reply)}})
+		reply, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RetireIssuersBefore{RetireIssuersBefore: newestKey(reply)}})
 	}
 	if err != nil {
 		return Issuer{}, err
@@ -108,7 +108,7 @@ func (c *Client) RetireIssuers(ctx context.Context) (Issuer, error) {
 		err = c.awaitRevocations(ctx, m)
 	}
 	if err != nil {
-		return Issuer{}, fmt.Errorf("the retirement is made, and spreads by itself, but %w", err)
+		return Issuer{}, fmt.Errorf("%w: %w", ErrNotEverywhere, err)
 	}
 	return issuerOf(reply), c.recorded(ctx, nil)
 }

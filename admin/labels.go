@@ -84,7 +84,11 @@ func (c *Client) Label(ctx context.Context, changes []LabelChange, options Label
 	done := 0
 	for some := range slices.Chunk(all, labelsAtOnce) {
 		count, err := c.relabel(ctx, some)
-		if changed += count; err != nil {
+		changed += count
+		if err != nil && changed > 0 && !errors.Is(err, ErrMayBeChanged) {
+			err = fmt.Errorf("%w: %w", ErrMayBeChanged, err)
+		}
+		if err != nil {
 			return changed, err
 		}
 		done += len(some)
@@ -145,7 +149,7 @@ func (c *Client) relabel(ctx context.Context, some []labelling) (changed int, _ 
 		}
 		for len(some) > 0 {
 			call, count := relabelCall(some, seen)
-			reply, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Relabel{Relabel: call}})
+			reply, err := c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Relabel{Relabel: call}})
 			if err != nil {
 				return changed, err
 			} else if reply.Overtaken {

@@ -4,11 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 )
 
 // ErrNotRecorded means that the cluster has made a change, and enforces it, but that the admins' record may lack it.
 // A restore would then undo it. Repeat the call once the record can be written, or call [Client.Record].
 var ErrNotRecorded = errors.New("the change is in force, but a restore may undo it until you repeat it")
+
+// ErrMayBeChanged means that a call on tokens, the online issuer, labels or a restored cluster's access has failed
+// after it had sent its change. That may be in force, so repeat the call.
+var ErrMayBeChanged = link.ErrMayBeChanged
 
 // Recorder keeps the admins' record, which lies outside the cluster. It is for package ledgerlock.
 type Recorder interface {

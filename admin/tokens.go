@@ -259,7 +259,10 @@ func (c *Client) RevokeToken(ctx context.Context, id string) (Token, error) {
 	if len(id) > len(pki.KeyID(nil)) { // It may be most of a secret, so it is neither sent nor quoted.
 		return Token{}, fmt.Errorf("%w: an ID has %d hexadecimal digits", ErrNoToken, len(pki.KeyID(nil)))
 	}
-	reply, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}})
+	if _, err := c.Access(ctx); err != nil { // A cluster that is down has changed nothing.
+		return Token{}, err
+	}
+	reply, err := c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}})
 	if err != nil {
 		return Token{}, err
 	} else if len(reply.Tokens) == 0 {

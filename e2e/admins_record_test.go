@@ -111,6 +111,7 @@ func TestAChangeThatIsNotRecordedIsEnforcedAndExitsWith4(t *testing.T) {
 	alice.run(failed, "token", "create", "--write", "other/{name}/").says("its secret is dropped")
 	alice.run(failed, "keys", "root", "use", root).says("has not been changed")
 	first.run(ok, "clients").says("a1", "the admins' record may lack")
+	first.run(ok, "shard", "split", "1").says("a restore may not know of this change")
 	first.commits("x")
 
 	mount()

@@ -16,7 +16,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/errcode"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
-	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 )
 
 // errorCode is what scripts match on. docs/commands.md lists them, and none may change its meaning.
@@ -53,7 +52,7 @@ func (c errorCode) Errorf(format string, args ...any) error {
 // CodeOf classifies the error with which a command has ended. Signal is what has interrupted it, or nil.
 func CodeOf(err, signal error) errorCode {
 	if errors.Is(err, admin.ErrNotRecorded) || errors.Is(err, admin.ErrNotEverywhere) || errors.Is(err, admin.ErrMayBeRevoked) ||
-		errors.Is(err, enrolment.ErrUnfinished) {
+		errors.Is(err, admin.ErrMayBeChanged) {
 		return CodeUnknown
 	}
 	if coded, ok := errors.AsType[codedError](err); ok {

@@ -18,6 +18,8 @@ The command tested the record only by reading it, and reported every later failu
 
 The registrar notes when it has sent a change that the cluster did not refuse. Any failure after that exits 4, and says to repeat the command.
 
+The same mistake was in `issuer allow`, `grace`, `replace` and `retire`, `token revoke`, `label` and `clients --confirm`, which exited 1 if they timed out after sending their change. They now return `admin.ErrMayBeChanged`, and exit 4.
+
 ## Test
 
-`e2e.TestAnEnrolmentThatFailsAfterItHasChangedAccessExitsWith4`
+`e2e.TestAnEnrolmentThatFailsAfterItHasChangedAccessExitsWith4` and `scenario.TestACallThatHasChangedAccessReportsNoPlainFailure`

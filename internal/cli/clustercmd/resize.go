@@ -46,7 +46,11 @@ func resizeCommand(cmd *cobra.Command, run func(r *resizing, args []string) erro
 			}
 			resizer := deploy.ResizerOf(p, f.Profile)
 			defer resizer.Close()
-			return run(&resizing{c, resizer, *dir}, args)
+			err = run(&resizing{c, resizer, *dir}, args)
+			if resizer.Unrecorded != nil {
+				cli.Note(cmd, "a restore may not know of this change until you run ledgerlock record check: %v", resizer.Unrecorded)
+			}
+			return err
 		})
 	}
 	return cmd

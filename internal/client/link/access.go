@@ -87,6 +87,18 @@ func (p *Pool) RecordNew(ctx context.Context, entries iter.Seq[register.Entry], 
 // IsRefusal reports whether a call on the register has been turned down. After any other error, its change may have been made.
 func IsRefusal(err error) bool { return errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) }
 
+// ErrMayBeChanged means that something has failed after the register had taken a change, or while that was on its way there.
+var ErrMayBeChanged = errors.New("the register may have this change, and then enforces it, so repeat the command")
+
+// ChangeAccess is AskAccess for a call that changes something. Any error but a refusal is ErrMayBeChanged.
+func (p *Pool) ChangeAccess(ctx context.Context, call *pb.AccessCall) (*pb.AccessReply, error) {
+	reply, err := p.AskAccess(ctx, call)
+	if err != nil && !IsRefusal(err) {
+		return nil, fmt.Errorf("%w: %w", ErrMayBeChanged, err)
+	}
+	return reply, err
+}
+
 // Report adds to the admin log something that the caller has done outside the control group. Equal acts are listed once.
 func (p *Pool) Report(ctx context.Context, act *pb.Act) error {
 	_, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: &pb.AccessChange{ReportedActs: []*pb.Act{act}}}})

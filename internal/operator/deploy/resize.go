@@ -27,6 +27,9 @@ import (
 
 // Resizer changes the machines and shards of a running cluster. Each step is safe to repeat after any failure.
 type Resizer struct {
+	// Unrecorded says why the admins' record may lack the last change. That stands all the same.
+	Unrecorded error
+
 	path    string // This is the profile's path.
 	profile *profile.Profile
 	pool    *link.Pool
@@ -89,10 +92,10 @@ func (r *Resizer) askCluster(ctx context.Context, change *pb.MapChange) (*pb.Clu
 	}
 	m, err := r.pool.ChangeMap(ctx, change)
 	keeper := &adminrecord.Keeper{Admin: r.profile, Pool: r.pool, Timeout: recordGrace}
-	if err == nil && change.SizeVT() > 0 { // A restore looks for the machines there. The change stands even if it can't be recorded.
+	if err == nil && change.SizeVT() > 0 { // A restore looks for the machines there.
 		ctx, cancel := context.WithTimeout(ctx, recordGrace)
 		defer cancel()
-		_ = keeper.Sync(ctx)
+		r.Unrecorded = keeper.Sync(ctx)
 	}
 	return m, err
 }

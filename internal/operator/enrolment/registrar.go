@@ -56,13 +56,10 @@ func NewRegistrar(ctx context.Context, admin *profile.Profile, timeout time.Dura
 	return r
 }
 
-// ErrUnfinished means that a command has failed after the register had taken its change, or while that was on its way there.
-var ErrUnfinished = errors.New("the register may have this change, and then enforces it, so repeat the command")
-
 // unfinished marks the failure of a command that may have changed access.
 func (r *Registrar) unfinished(failure error) error {
 	if failure != nil && r.changed {
-		return fmt.Errorf("%w: %w", ErrUnfinished, failure)
+		return fmt.Errorf("%w: %w", link.ErrMayBeChanged, failure)
 	}
 	return failure
 }

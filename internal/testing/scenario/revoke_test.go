@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -238,4 +239,39 @@ func TestARevocationWhoseReplyIsLostIsUnknown(t *testing.T) {
 		}
 	}
 	must.Equal(t, made > 1, true)
+}
+
+// Each call gets a little longer than the last, until it succeeds.
+func TestACallThatHasChangedAccessReportsNoPlainFailure(t *testing.T) {
+	c := newCluster(t)
+	c.joinedAs("x")
+	k := c.officer()
+	a := k.Admin()
+	token := get(k, a.Tokens)[0].ID
+	errOf := func(_ any, err error) error { return err }
+	for _, change := range []func(ctx context.Context, try int) error{
+		func(ctx context.Context, try int) error { return errOf(a.SetGrace(ctx, time.Duration(try)*time.Hour)) },
+		func(ctx context.Context, try int) error { return errOf(a.AllowRenewal(ctx, []string{fmt.Sprint(try)})) },
+		func(ctx context.Context, _ int) error { return errOf(a.ReplaceIssuer(ctx)) },
+		func(ctx context.Context, _ int) error { return errOf(a.RetireIssuers(ctx)) },
+		func(ctx context.Context, _ int) error { return errOf(a.RevokeToken(ctx, token)) },
+		func(ctx context.Context, try int) error {
+			return errOf(a.Label(ctx, []admin.LabelChange{{Name: "x", Set: map[string]string{"try": fmt.Sprint(try)}}}, admin.LabelOptions{}))
+		},
+		func(ctx context.Context, _ int) error { return a.Revoke(ctx, "x") },
+	} {
+		for try, err := 1, errors.New("no try yet"); err != nil; try++ {
+			before := get(k, a.Access).Number
+			_, err = begin(k, func(context.Context) (any, error) {
+				ctx, cancel := k.process.WithTimeout(time.Duration(try*try) * 200 * time.Microsecond)
+				defer cancel()
+				return nil, change(ctx, try)
+			}).wait()
+			c.RunFor(time.Second)
+			saysSo := err == nil || errors.Is(err, admin.ErrMayBeChanged) || errors.Is(err, admin.ErrMayBeRevoked) || errors.Is(err, admin.ErrNotEverywhere)
+			if !saysSo && get(k, a.Access).Number != before {
+				t.Fatalf("access has changed, and the call gives: %v", err)
+			}
+		}
+	}
 }
