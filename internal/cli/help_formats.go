@@ -93,5 +93,5 @@ With --admin, each event has one of these actions:
   Disasters  resumed, restored, restored_from, confirmed_access, accepted_loss, released_shard, acknowledged_for,
              acknowledged_for_all
 An event marked reported, such as a resume, happened outside the control group, and was recorded just afterwards.
-One that is carried_over is from before an upgrade, and has no author. An offline enrolment appears when the first admin next connects.`
+One that is carried_over is from before an upgrade, and has no author.`
 )
