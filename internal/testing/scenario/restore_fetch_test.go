@@ -379,11 +379,11 @@ func (f *fetchers) takeStep(plan *fetchPlan, step int) error {
 func TestOfTwoCommandsThatFetchAtOnceTheEarlierStops(t *testing.T) {
 	c, v := busyChronicle(t)
 	f := c.newFetchers(v, 3)
-	var ends []error
-	for _, plan := range []*fetchPlan{f.plan(v.read().Name, 0), f.plan(v.read().Name, time.Hour)} {
+	ends := map[int]error{}
+	for i, plan := range []*fetchPlan{f.plan(v.read().Name, 0), f.plan(v.read().Name, time.Hour)} {
 		c.newDesk().Start(commanderID, func(p *machine.Process) {
 			_, err := f.command(p).Fetch(p.Context(), plan.Map, plan.Orders)
-			ends = append(ends, err)
+			ends[i] = err
 		})
 		c.RunFor(50 * time.Millisecond)
 	}
