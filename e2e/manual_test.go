@@ -121,7 +121,7 @@ ledgerlock status --wait 2m
 			page: "docs/approvals.md", before: approvers, after: approvedAgain,
 			edits: map[string]string{"ledgerlock approve sign": "confirmed ledgerlock approve sign", "/etc/nginx": "etc/nginx", "git clone": "commit; git clone", `"$(date +%H)"`: `"$(cat hour)"`},
 		},
-		{page: "docs/fleet.md", before: app + "echo 'mtu = 9000' >new.toml"},
+		{page: "docs/fleet.md", before: app + "echo 'mtu = 9000' >new.toml", edits: map[string]string{"--confirm-within 2m": "--confirm-within 20s"}},
 		{page: "docs/gateway.md", edits: map[string]string{"127.0.0.1:8700": ports.Addresses[0]}},
 		{page: "docs/identity.md"},
 		{page: "docs/joining.md"},

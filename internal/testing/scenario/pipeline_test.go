@@ -134,6 +134,9 @@ func (f *fleetRig) ships(want string, files ...string) {
 func (f *fleetRig) ends(running *pending[ledgerlock.RolloutCounts], want string) {
 	f.t.Helper()
 	n := f.finish(running)
+	if n.Stopped == ledgerlock.StoppedFailed { // A failure stops the run while other reports may be on their way.
+		n.Silent = 0
+	}
 	must.Equal(f.t, fmt.Sprintf("%d committed, %d failed, %d silent, stopped: %s", n.Committed, n.Failed, n.Silent, n.Stopped), want)
 }
 
