@@ -168,7 +168,8 @@ func (c cluster) fleetGateway(certificate string) gateway {
 func (f *fleetFacts) check(c cluster) {
 	t := c.t
 	// The nodes have restarted, so none can vouch that a0 has stayed off.
-	inDoubt := strings.NewReplacer(`"report":"off"`, `"report":"silent","silence":"maybe_off"`, `"off":1`, `"off":0`, `"silent":0`, `"silent":1`)
+	inDoubt := strings.NewReplacer(`"report":"off"`, `"report":"silent","silence":"maybe_off"`,
+		`"silent":0,"off":1`, `"silent":1,"off":0`, `"off":1`, `"off":0`, `"silent":0,"t`, `"silent":1,"t`) // The last two are for the sums.
 	for i := range f.Answers {
 		f.Answers[i].Output = inDoubt.Replace(f.Answers[i].Output)
 	}

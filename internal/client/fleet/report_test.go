@@ -68,3 +68,22 @@ func TestAReportKeepsTheLastAppliedVersionWhenItsOutcomeGoes(t *testing.T) {
 	}
 	must.Equal(t, add(99, Applied), 99)
 }
+
+func TestARevertKnowsWhichAppliancesMayStillRunTheChange(t *testing.T) {
+	// Each case has the statuses of the earlier contents, the change and the revert, which are versions 1 to 3.
+	for statuses, want := range map[[3]State]State{
+		{Applied, Applied, Applied}: Applied, {Applied, Applied, ""}: Behind, {Applied, Applied, Failed}: Failed, {Applied, Applied, Held}: Held,
+		{Failed, Applied, ""}: Silent, {"", Applied, Confirming}: Silent, {Applied, "", ""}: Applied, {Applied, "", Failed}: Applied,
+		{"", Scheduled, Failed}: Applied, {"", Scheduled, Scheduled}: Applied, {Applied, Held, Held}: Applied, {"", Scheduled, ""}: Silent,
+	} {
+		var outcomes []Outcome
+		for version := proof.Version(3); version > 0; version-- {
+			if status := statuses[version-1]; status != "" {
+				outcomes = append(outcomes, Outcome{Status: status, Version: version})
+			}
+		}
+		if got, _ := (&putBack{change: 2, head: 3}).judge(outcomes); got != want {
+			t.Errorf("%q gave %s, want %s", statuses, got, want)
+		}
+	}
+}

@@ -162,6 +162,8 @@ func (p *putBack) judge(outcomes []Outcome) (_ State, failure string) {
 	switch {
 	case LastApplied(outcomes) >= p.head, change.Status == Failed && !change.mayBeInstalled() && LastApplied(outcomes) < p.change:
 		return Applied, ""
+	case revert.Status != "" && (change.Status == Scheduled || change.Status == Held) && LastApplied(outcomes) < p.change: // The head has overtaken the change.
+		return Applied, ""
 	case revert.Status == Failed && (change.Status != "" || LastApplied(outcomes) >= p.change):
 		return Failed, Clip(revert.Error)
 	case revert.Status == Failed:
