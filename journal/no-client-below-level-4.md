@@ -26,7 +26,7 @@ The control group still raises itself to level 3, since a map of level 1 ignores
   A silent peer counts for nothing, so the check spares the admin a mistake, and safety does not rest on it.
 - **A restored cluster raises itself all the way.** We first had the tests run `finish-upgrade` after restoring an old backup, which would have been a new step in the middle of a disaster.
   A restore makes every machine and begins the record, so the map names a record, and that fact is all that the level needs.
-- **Backups and archives are always written in the newest format.** The older ones were for going back to 0.5.
+- **Backups and archives get a new format with the new level.** We first deleted the choice of a format as code for 0.5, which [was wrong](bugs/old-restore-revives-given-up-verdict.md).
 
 ## What stayed
 

@@ -25,9 +25,6 @@ import (
 // A body is a SegmentBody, compressed as one S2 block.
 
 const (
-	// The formats are alike, and the older is only read.
-	oldFormat, newFormat = 1, pb.ArchiveFormat
-
 	heading   = "ledgerlock archive %d\n"
 	maxHeader = 16 << 20
 	maxBody   = 64 << 20
@@ -180,11 +177,11 @@ func (r *watchedReader) Read(b []byte) (int, error) {
 
 func (s source) readHeader(in *bufio.Reader) (*segment, error) {
 	line, _ := in.ReadSlice('\n') // A line that is cut short differs.
-	if string(line) != fmt.Sprintf(heading, oldFormat) && string(line) != fmt.Sprintf(heading, newFormat) {
-		if _, err := fmt.Sscanf(string(line), heading, new(int)); err == nil {
-			return nil, errFormat
-		}
+	var format int
+	if _, err := fmt.Sscanf(string(line), heading, &format); err != nil || string(line) != fmt.Sprintf(heading, format) {
 		return nil, errAltered
+	} else if format < 1 || format > pb.ArchiveFormat {
+		return nil, errFormat
 	}
 	var size uint32
 	if binary.Read(in, binary.BigEndian, &size) != nil || size > maxHeader {
@@ -265,9 +262,9 @@ func addPage(body *pb.SegmentBody, signed *pb.SignedPage) {
 	signed.Proof.Certificate, body.Pages = nil, append(body.Pages, signed)
 }
 
-// encodeHead returns all of a segment that comes before its body.
-func encodeHead(sealed *pb.SealedHeader) []byte {
-	return append(binary.BigEndian.AppendUint32(fmt.Appendf(nil, heading, newFormat), uint32(sealed.SizeVT())), encode(sealed)...)
+// encodeHead returns all of a segment that comes before its body, for a cluster at a feature level.
+func encodeHead(sealed *pb.SealedHeader, level uint32) []byte {
+	return append(binary.BigEndian.AppendUint32(fmt.Appendf(nil, heading, pb.CopyFormat(pb.ArchiveFormat, level)), uint32(sealed.SizeVT())), encode(sealed)...)
 }
 
 func encode(message interface{ MarshalVT() ([]byte, error) }) []byte {

@@ -172,7 +172,7 @@ func (w *writer) write(ctx context.Context, d draft) error {
 		return err
 	}
 	written := &tip{segment{SegmentHeader: header, hash: hash[:]}, d.after.ArchiveState, d.after.sizes}
-	head := encodeHead(&pb.SealedHeader{Header: encoded, Seal: seal.signed})
+	head := encodeHead(&pb.SealedHeader{Header: encoded, Seal: seal.signed}, seal.control.GetLevel())
 	err = w.persist(ctx, written.name(), len(head)+len(data), func(ctx context.Context) error { return w.tryToCreate(ctx, written, head, data) })
 	if errors.Is(err, errOvertaken) {
 		w.discard(ctx, d.annexes)

@@ -62,7 +62,7 @@ func begin(file io.Writer, format int, first transport.Outgoing) (*Writer, error
 
 // BeginPart starts a shard's file, with its first frame.
 func BeginPart(file io.Writer, part *pb.Part) (*Writer, error) {
-	return begin(file, newestFormat, part)
+	return begin(file, newestFormat-1, part) // The manifest's format speaks for the whole backup.
 }
 
 // Write adds a frame.
@@ -87,7 +87,7 @@ func SaveManifest(place Place, b *pb.Backup, admin *pki.Credentials) error {
 	b = b.CloneVT()
 	b.Signature = nil
 	return place.Write(Manifest, func(file io.Writer) error {
-		w, err := begin(file, newestFormat, b)
+		w, err := begin(file, pb.CopyFormat(newestFormat, b.Map.LevelInUse()), b)
 		if err != nil || admin == nil {
 			return err
 		}

@@ -61,8 +61,8 @@ const (
 	HandoverFormat  = 1 // A node ignores any other, since it can do without.
 	AnchorFormat    = 2 // Format 1 is read alike.
 
-	BackupFormat  = 5 // Formats 1 to 4 are read alike.
-	ArchiveFormat = 2 // Format 1 is read alike.
+	BackupFormat  = 6 // Formats 1 to 5 are read alike.
+	ArchiveFormat = 3 // Formats 1 and 2 are read alike.
 	RecordFormat  = 1
 
 	ProfileFormat      = 1 // Release 0.1's admin profile holds the CA's key, until "keys ca split" moves that.
@@ -75,3 +75,12 @@ const (
 	EnvelopeFormat    = 1
 	PlanFormat        = 2 // Format 1 is the record of a rollout from before Level2, which is only read (fleet/old_record.go).
 )
+
+// CopyFormat returns the format of a cluster's backups or archives, given the newest one. The previous release must read them
+// for as long as the cluster can go back to it, and must not afterwards, since it would restore the new level's data wrongly.
+func CopyFormat(newest int, levelInUse uint32) int {
+	if levelInUse < Level {
+		return newest - 1
+	}
+	return newest
+}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -477,4 +478,20 @@ func TestANodeThatLacksARevocationGivesTheRevokedArchiverNoLaterMap(t *testing.T
 			}
 		})
 	}
+}
+
+func TestAnArchiveShutsThePreviousReleaseOutOnceTheUpgradeIsFinished(t *testing.T) {
+	c := newCluster(t, atPreviousLevel)
+	v := c.newVault()
+	v.follow(keepAll)
+	lastHeading := func(version int) string {
+		c.fill(version, version)
+		c.RunFor(2 * shortLag)
+		file := must.Get(v.store.Open(t.Context(), v.read().Name))
+		defer file.Close()
+		return must.Get(bufio.NewReader(file).ReadString('\n'))
+	}
+	must.Equal(t, lastHeading(1), "ledgerlock archive 2\n")
+	must.Do(c.useLevel())
+	must.Equal(t, lastHeading(2), "ledgerlock archive 3\n")
 }
