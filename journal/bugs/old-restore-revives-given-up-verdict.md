@@ -16,11 +16,11 @@ The choice of a backup's format by the feature level had been deleted, as code f
 
 ## Fix
 
-`pb.CopyFormat` gives backups and archives the newest format once this build's level is in use.
+`pb.CopyFormat` gives backups and archives the newest format once this build's level is in use. A restore puts that level in use, since the seeds of any source may get such doubts.
 
 ## Test
 
-`backup.TestThePreviousReleaseIsKeptFromABackupThatItWouldRestoreWrongly` and `scenario.TestAnArchiveShutsThePreviousReleaseOutOnceTheUpgradeIsFinished`.
+`backup.TestThePreviousReleaseIsKeptFromABackupThatItWouldRestoreWrongly`, `scenario.TestARestoredClusterUsesThisBuildsLevel` and `scenario.TestAnArchiveShutsThePreviousReleaseOutOnceTheUpgradeIsFinished`.
 
 ## Cost
 

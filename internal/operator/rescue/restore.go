@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Restored returns the first map of a cluster that goes on from a backup, on the machines of a new cluster's map.
@@ -55,6 +56,9 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 	m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool {
 		return v.Name == control.FirstRootName || v.Name == control.FirstIssuerName || pb.NamesPlace(v)
 	})
+	if old.ServesClients() { // The seeds may hold this level's doubts. An older map needs the control group's migrations to get there.
+		m.Values = register.With(m.Values, pb.LevelValues(pb.Level))
+	}
 	if b.RootKey != "" {
 		m.Values = append(m.Values, &pb.Value{Name: control.FirstRootName, Data: []byte(b.RootKey)})
 	}

@@ -238,3 +238,14 @@ func TestNodeStopsInAClusterOfALaterLevel(t *testing.T) {
 	c.RunFor(patience)
 	must.Fail(t, c.a.err, "upgrade this node")
 }
+
+// Its seeds may hold doubts that the previous release would pass over.
+func TestARestoredClusterUsesThisBuildsLevel(t *testing.T) {
+	c := newCluster(t, atPreviousLevel)
+	c.fill(1, 1)
+	d := c.newDesk()
+	c.switchTo(c.writeFolders(d, d.backUp(false)))
+	c.holds(1)
+	officer := c.officer()
+	must.Equal(t, get(officer, officer.Admin().Status).Level, pb.Level)
+}
