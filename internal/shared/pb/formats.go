@@ -75,12 +75,3 @@ const (
 	EnvelopeFormat    = 1
 	PlanFormat        = 2 // Format 1 is the record of a rollout from before Level2, which is only read (fleet/old_record.go).
 )
-
-// CopyFormat returns the format of a cluster's backups or archives, given the newest one. The previous release must read them
-// for as long as the cluster can go back to it, and must not afterwards, since it would restore the new level's data wrongly.
-func CopyFormat(newest int, levelInUse uint32) int {
-	if levelInUse < Level {
-		return newest - 1
-	}
-	return newest
-}

@@ -127,3 +127,12 @@ func (s *ClusterStatus) CheckLevel(level uint32) error {
 
 // UnknownCall is the detail with which a node of any release refuses a call that a later release has added.
 const UnknownCall = "this release does not know the call"
+
+// CopyFormat returns the format of a cluster's backups or archives, given the newest one. The previous release must read them
+// for as long as the cluster can go back to it, and must not afterwards, since it would restore the new level's data wrongly.
+func CopyFormat(newest int, levelInUse uint32) int {
+	if levelInUse < Level {
+		return newest - 1
+	}
+	return newest
+}
