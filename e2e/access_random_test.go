@@ -289,7 +289,7 @@ func (f *actingFleet) restore() {
 	}
 }
 
-// awaited returns the joined appliances that lack the new CA.
+// awaited returns the joined appliances that lack the new CA, in order.
 func (f *actingFleet) awaited() []string {
 	names := []string{}
 	for _, a := range f.appliances {
@@ -297,6 +297,7 @@ func (f *actingFleet) awaited() []string {
 			names = append(names, a.name)
 		}
 	}
+	slices.Sort(names)
 	return names
 }
 
