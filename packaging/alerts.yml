@@ -214,7 +214,13 @@ groups:
         annotations:
           summary: "{{ $labels.anchor }} is much slower than the others of its set. Cause: {{ $labels.cause }}."
       - alert: LedgerlockOverloaded
-        expr: sum by (cluster_id) (rate(ledgerlock_failures_total{status="busy"}[2m])) > 1
+        # Clients that use datagrams are seldom refused. They are told to hold back, or their calls are dropped.
+        expr: >-
+          sum by (cluster_id) (
+            rate(ledgerlock_failures_total{status="busy"}[2m])
+            or rate(ledgerlock_hold_backs_total[2m])
+            or rate(ledgerlock_datagrams_dropped_total{reason=~"no_room|expired|socket_full"}[2m])
+          ) > 1
         for: 5m
         labels: {severity: warning}
         annotations:

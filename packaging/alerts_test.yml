@@ -160,6 +160,21 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockSlowCommits"}'}
           - {value: 1, labels: '{alertname="LedgerlockOverloaded"}'}
 
+  - name: an overload by datagram
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_failures_total{cluster_id="held", status="busy"}', values: 0x20}
+      - {series: 'ledgerlock_hold_backs_total{cluster_id="held"}', values: 0+600x20}
+      - {series: 'ledgerlock_hold_backs_total{cluster_id="dropped"}', values: 0x20}
+      - {series: 'ledgerlock_datagrams_dropped_total{cluster_id="dropped", reason="expired"}', values: 0+600x20}
+      - {series: 'ledgerlock_datagrams_dropped_total{cluster_id="scanned", reason="not_authentic"}', values: 0+600x20}
+    promql_expr_test:
+      - expr: count by (cluster_id) (ALERTS{alertname="LedgerlockOverloaded", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {value: 1, labels: '{cluster_id="held"}'}
+          - {value: 1, labels: '{cluster_id="dropped"}'}
+
   - name: neglect
     interval: 1m
     input_series:

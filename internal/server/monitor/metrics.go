@@ -105,6 +105,7 @@ func (s scrape) datagrams(f *pb.NodeFigures) {
 	const calls = "Clients' calls, by what has carried them."
 	s.with("transport", "datagram").counter("calls_total", calls, f.Datagrams.Calls)
 	s.with("transport", "tls").counter("calls_total", calls, f.ConnectionCalls)
+	s.counter("hold_backs_total", "Replies that told a client to hold new commits back.", f.HoldBacks)
 	s.flag("serves_datagrams", "Whether the node takes calls by UDP.", f.Datagrams.Off == "")
 	s.counter("tickets_total", "Tickets that it has given to clients.", f.Datagrams.Tickets)
 	for _, d := range f.Datagrams.Dropped {

@@ -100,4 +100,5 @@ func (n *node) describeDatagrams(m *pb.NodeFigures) {
 	m.Datagrams = &pb.DatagramFigures{Off: n.tickets.Unserved(), Tickets: n.tickets.Given()}
 	n.frontend.DescribeDatagrams(m.Datagrams)
 	m.ConnectionCalls = n.frontend.ConnectionCalls()
+	m.HoldBacks = n.frontend.HoldBacks()
 }

@@ -103,6 +103,7 @@ func (m *NodeFigures) CloneVT() *NodeFigures {
 	r.TurnsClientsAway = m.TurnsClientsAway
 	r.Datagrams = m.Datagrams.CloneVT()
 	r.ConnectionCalls = m.ConnectionCalls
+	r.HoldBacks = m.HoldBacks
 	r.Joins = m.Joins
 	r.Renewals = m.Renewals
 	r.AccessLogBytes = m.AccessLogBytes
@@ -361,6 +362,9 @@ func (this *NodeFigures) EqualVT(that *NodeFigures) bool {
 	if this.ConnectionCalls != that.ConnectionCalls {
 		return false
 	}
+	if this.HoldBacks != that.HoldBacks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -602,6 +606,13 @@ func (m *NodeFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldBacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldBacks))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ConnectionCalls != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectionCalls))
@@ -1099,6 +1110,9 @@ func (m *NodeFigures) SizeVT() (n int) {
 	}
 	if m.ConnectionCalls != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConnectionCalls))
+	}
+	if m.HoldBacks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldBacks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2097,6 +2111,25 @@ func (m *NodeFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConnectionCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldBacks", wireType)
+			}
+			m.HoldBacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldBacks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -288,3 +288,18 @@ func TestAGateDoesNotStayClosedThroughALongOverload(t *testing.T) {
 	k.keepWriting()
 	must.Equal(t, c.RunUntil(patience, k.hasJustCommitted), true)
 }
+
+// The alert of an overload depends on this count, since such a write never reaches a node.
+func TestANodeCountsTheRepliesThatHoldWritesBack(t *testing.T) {
+	bothWays(t, func(t *testing.T) {
+		c := newCluster(t)
+		k := c.newImpatientClient("writer", c.a, time.Second)
+		k.keepWriting()
+		c.RunFor(3 * time.Second)
+		must.Equal(t, c.a.status().GetFigures().GetHoldBacks(), 0)
+		c.fallBehind(300 * time.Millisecond)
+		must.Equal(t, c.RunUntil(patience, k.wasHeldBack), true)
+		c.fallBehind(0)
+		must.Equal(t, c.a.status().GetFigures().GetHoldBacks() > 0, true)
+	})
+}
