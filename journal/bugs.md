@@ -341,21 +341,27 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [ca-replaced-by-old-list-of-machines](bugs/ca-replaced-by-old-list-of-machines.md): `keys ca rotate` could make a CA that left out a new node.
 - [client-returns-to-useless-node](bugs/client-returns-to-useless-node.md): A client kept coming back to a node that could not serve.
 - [concurrent-slow-puts-starve](bugs/concurrent-slow-puts-starve.md): Several Puts that share a slow link starve.
+- [crowd-keeps-network-full](bugs/crowd-keeps-network-full.md) (open): A crowd that needs seconds of a narrow network keeps it full.
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
+- [long-cut-heals-slowly](bugs/long-cut-heals-slowly.md) (open): After a cut of over 125 s, callers in doubt wait up to 8 s for their verdicts.
+- [move-strands-idle-clients](bugs/move-strands-idle-clients.md) (open): Moving the nodes one at a time strands a running client that is idle.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [lossy-link-is-taken-for-a-full-network](bugs/lossy-link-is-taken-for-a-full-network.md): A client on a lossy link takes that for a full network.
 - [emergency-rotation-costs-every-client-a-handshake](bugs/emergency-rotation-costs-every-client-a-handshake.md) (open): An emergency rotation costs every client a handshake.
 - [fallback-waits-for-tcp](bugs/fallback-waits-for-tcp.md): A client that has gone over to TLS waits for TCP, although UDP passes again.
 - [lost-parts-cause-no-fallback](bugs/lost-parts-cause-no-fallback.md): A path that passes probes and drops parts keeps its client on datagrams.
 - [overdue-write-probes-without-a-ticket](bugs/overdue-write-probes-without-a-ticket.md): An overdue write at the gate crashed a client whose ticket had gone.
+- [probes-fill-a-thin-line](bugs/probes-fill-a-thin-line.md) (open): On a thin line with a deep buffer, clients' probes keep the line full.
 - [quick-replacement-strands-idle-clients](bugs/quick-replacement-strands-idle-clients.md): An idle client loses a cluster whose nodes are all replaced quickly.
 - [refused-dial-lengthens-first-wait](bugs/refused-dial-lengthens-first-wait.md): A refused dial made a new client wait over a second for a node that hangs.
 - [resealed-attempt-waits-for-itself](bugs/resealed-attempt-waits-for-itself.md): After a rotation, a large commit on a thin link waited for its own next attempt.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [short-deadlines-never-fail-over](bugs/short-deadlines-never-fail-over.md): A client with short deadlines never left a node that could not reach its leader.
+- [short-timeout-never-leaves-blocked-udp](bugs/short-timeout-never-leaves-blocked-udp.md) (open): Once UDP is blocked, a command with a short time-out fails for the rest of its ticket's life.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
+- [stall-before-a-cut-delays-the-heal](bugs/stall-before-a-cut-delays-the-heal.md) (open): A short stall in the minute before a cut makes callers wait up to 17 s after the heal.
 - [status-blames-healthy-nodes](bugs/status-blames-healthy-nodes.md): With one node shut out for its release, status blamed the others or exited 0.
 - [time-out-forgets-the-refusal](bugs/time-out-forgets-the-refusal.md): A call that timed out in the middle of a try forgot why it had been refused.
 - [writer-queues-behind-dead-calls](bugs/writer-queues-behind-dead-calls.md): A writer queued behind its own cancelled calls.
@@ -642,9 +648,13 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/frontend`
 
+- [busy-client-overload-serves-nobody](bugs/busy-client-overload-serves-nobody.md) (open): An overload from a few busy clients serves under 1% in time.
 - [given-up-reads-are-still-served](bugs/given-up-reads-are-still-served.md): Nodes go on serving reads that their callers have given up.
 - [kept-ciphertext-blocks-its-retry](bugs/kept-ciphertext-blocks-its-retry.md): A kept ciphertext took the credit that its own retry needed.
+- [overload-by-datagram-is-not-counted](bugs/overload-by-datagram-is-not-counted.md): `LedgerlockOverloaded` missed an overload whose clients use datagrams.
+- [overload-loses-useful-work](bugs/overload-loses-useful-work.md) (open): An overload takes a fifth to a half of a fleet's commits, and leaves thousands in doubt.
 - [pushes-pile-up](bugs/pushes-pile-up.md): A loop's queue of pushes had no bound.
+- [read-overload-stops-commits](bugs/read-overload-stops-commits.md) (open): Twice the peak of reads serves a fifth of the peak, and stops nine commits in ten.
 - [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
 - [starved-nodes-get-new-handshakes](bugs/starved-nodes-get-new-handshakes.md) (open): Clients of starved nodes add handshakes to an overload.
 - [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md) (open): On starved nodes, an overload leaves some callers in doubt for over 30 s.
@@ -851,6 +861,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/turns`
 
+- [commit-loop-starves-on-small-uploads](bugs/commit-loop-starves-on-small-uploads.md) (open): A loop of `Commit` on a slow line starves if its contents are under 16 KB.
 - [one-slow-sync-ends-turns](bugs/one-slow-sync-ends-turns.md): One stall of the disks left a busy object without turns.
 - [turn-lapses-in-the-log](bugs/turn-lapses-in-the-log.md): On slow disks, a distant writer of a busy object lost every attempt.
 

@@ -53,7 +53,7 @@ The checker was itself given falsified records: 25 kinds for calls, 7 for restor
 Two rules of the check were wrong at first. One held that a write is closed as `resolved` only during an `Open`, but an `Open` that its caller has given up may arrive later. It now allows that, for the same name only. A second reader agreed.
 The other falsified a `Lookup` that had been the first to see its verdict, which is then no lie.
 
-On the same code, 3,000 new seeds of the simulator passed. With 20 new seeds for each story, [one run failed](seen-and-not-fixed.md), by a needless closure.
+On the same code, 3,000 new seeds of the simulator passed. With 20 new seeds for each story, one run failed, by a needless closure.
 
 ## What it did not check
 

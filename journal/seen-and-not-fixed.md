@@ -5,10 +5,7 @@ Independent use of 0.6 showed these. None lost a commit or gave a wrong verdict.
 | What | How to see it | What we know |
 |---|---|---|
 | A repaired replica keeps about 85 MB too much | A damaged store on a small disk, once in five runs | It did not show in 12 more runs, with 170 MiB on disks of 300 to 600, four of them with a kill. A copy that starts again leaves nothing behind. It may have been [the files that compactions left open](bugs/put-off-compaction-keeps-its-space.md). |
-| For a few seconds, a restored node's status says that no peer could supply some contents | Restore a copy that was taken while a contents retention deleted segments. [It showed in two drills.](thousand-machines.md#the-run) | The node was still copying them from its peers, and the problem went by itself. |
 | A paused leader is sometimes replaced after 1.4 to 1.9 s | On three idle nodes, pause each leader for 3 s, 2 s after the last pause has ended. [It showed in 5 of 38.](promises-of-0.6.md#what-it-found) | With 8 s between the pauses, all 20 took under 0.5 s. The host was busy, and the cause is not traced. |
-| An overload takes a fifth to a half of the useful work | Offer 120,000/s to four cores, with `--patience 1s --objects-each 5`. [It showed in every run.](figures-of-0.6.md#storms-cold-commits-and-overloads) | 0.5 loses up to a third. Datagrams commit more than TLS, but leave more calls in doubt. The cause is not traced. |
-| A few callers in doubt wait 8 to 12 s after a heal | Run `partition-storm` at full size on a starved host. [It showed in two runs of three.](figures-of-0.6.md#storms-cold-commits-and-overloads) | 0.5's slowest took 4.1 s. We suspect the longer waits behind a deep queue. |
 | A commit reaches 60,000 watchers later than in 0.5 | [Run `benchmarks/watchers`.](figures-of-0.6.md#before-the-final-code) | A delivery takes 17% more of the nodes' CPU. The cause is not traced. |
 
 ## Why a run of CI failed

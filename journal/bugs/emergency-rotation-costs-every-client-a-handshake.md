@@ -6,10 +6,12 @@ Status: open
 
 **How it showed.** For 10 s after an emergency rotation, calls took 350 ms at the median and 6.5 s at p99. That was 1.3 s for clients whose machines were not starved. In release 0.4's drill, on other machines, p99 was 137 ms. No answer was wrong.
 In [the drill on 500 machines](../thousand-machines.md#the-run), with as many appliances for each node but few on each machine, p99 was 92 ms, and the slowest call took 0.8 s.
+Independent testing saw the same after `node remove --folder-destroyed`, which also drops the ticket key. With 8,000 clients on one core, p99 rose to 4.9 to 9.1 s after an emergency, and to 4.3 to 10 s after a removal.
 
 **Cause.** An emergency rotation drops the ticket key, since its thief could act as any client. So each client's next call waits for a handshake. A fleet over TLS keeps its connections, and pays nothing.
 One server core [completes about 600 handshakes a second](../starved-fleets.md#the-causes).
 
 **Why it is open.** Spreading the handshakes out would only make the calls wait longer, and no call may use the old ticket meanwhile. A fix needs a cheaper proof of a client's own key than a handshake.
+A removal need not drop the key if the admin confirms in the same command that the folder is destroyed (`mayHaveLeaked` in `control/tickets.go`). That is not built.
 
-**Test.** `scenario.TestAnEmergencyRotationLeavesNoCallWaitingForAHandshake` is expected to fail. It imposes the queue of handshakes.
+**Test.** `scenario.TestAnEmergencyRotationLeavesNoCallWaitingForAHandshake` is expected to fail. It imposes the queue of handshakes, and shows only the emergency.

@@ -24,6 +24,7 @@ type uplink struct {
 	*machine.Process
 	unrouted   bool
 	losesDials bool
+	losesSYNs  bool // A dial repeats its SYN after waits that double, as in RFC 6298.
 	dials      int
 	handshakes int
 }
@@ -36,6 +37,12 @@ func (u *uplink) Dial(ctx context.Context, address string, role pki.Role, timeou
 	if u.losesDials {
 		host.Sleep(ctx, u.Process, timeout)
 		return nil, syscall.ETIMEDOUT
+	}
+	for wait := time.Second; u.losesSYNs; wait *= 2 {
+		if !host.Sleep(ctx, u.Process, min(wait, timeout)) || timeout <= wait {
+			return nil, syscall.ETIMEDOUT
+		}
+		timeout -= wait
 	}
 	if !host.Sleep(ctx, u.Process, u.Machine.Delay) || !link.Reached(ctx) {
 		return nil, context.Canceled

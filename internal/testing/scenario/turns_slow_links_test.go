@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -70,4 +71,29 @@ func TestASlowTransferThatStopsKeepsItsTurnNoLongerThanAFrozenWriter(t *testing.
 	}
 	commits := len(near.took)
 	must.Equal(t, c.RunUntil(pb.MaxTurn+moment, func() bool { return len(near.took) > commits }), true)
+}
+
+// An upload takes 0.6 s. A node reads none of the small one until all of it has come, since it fits in one record of TLS.
+func TestALoopOfCommitWithSmallUploadsGetsItsTurn(t *testing.T) {
+	loopWith := func(size int) error {
+		c := newCluster(t).overTLS()
+		k := c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state"))
+		k.Delay, k.DialTime = 40*time.Millisecond, 40*time.Millisecond
+		k.limitRate(size * 10 / 6)
+		must.Equal(t, k.writesWithin(patience, putOfSize(1)), nil)
+		c.contend("near", 0, putEvery(30*time.Millisecond))
+		return k.writesWithin(20*time.Second, func(ctx context.Context, k *client) error {
+			for {
+				head, err := k.Head(ctx, object)
+				if err != nil {
+					return err
+				}
+				if v, err := k.Commit(ctx, object, head, make([]byte, size)); v.Outcome != ledgerlock.Closed {
+					return committed(v, err)
+				}
+			}
+		})
+	}
+	must.Equal(t, loopWith(100_000), nil)
+	known.Issue(t, "commit-loop-starves-on-small-uploads", loopWith(14_000))
 }

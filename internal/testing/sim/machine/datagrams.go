@@ -282,7 +282,15 @@ func (p *port) Receive() (received []transport.Datagram) {
 			Payload: slices.Clone(first.Payload), From: transport.Source{Remote: first.Source}, Waited: p.listener.process.world.now - first.at,
 		})
 	}
+	p.work(len(received), p.listener.process.Machine.ReceiveTime)
 	return received
+}
+
+// work keeps the calling task busy with some datagrams.
+func (p *port) work(datagrams int, each time.Duration) {
+	if took := time.Duration(datagrams) * each; took > 0 {
+		p.listener.process.world.wait(context.Background(), took)
+	}
 }
 
 func (p *port) Await() bool {
@@ -307,6 +315,7 @@ func (p *port) Send(payload []byte, to transport.Source) {
 func (p *port) Flush() {
 	node, queued := p.listener.process, p.queued
 	p.queued = nil
+	p.work(len(queued), node.Machine.AnswerTime)
 	for _, d := range queued {
 		if node.dead { // A fault may strike between two of them.
 			return

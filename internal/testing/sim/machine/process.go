@@ -37,6 +37,9 @@ type Machine struct {
 	Lateness time.Duration
 	// Behind is how long a node's clients wait to be read, as if a crowd were ahead of them. It needs NewPoller.
 	Behind time.Duration
+	// ReceiveTime and AnswerTime are how long a node's loop is busy with each datagram that it reads, and that it sends.
+	// No other work takes any time, so these give the node a peak that a load can exceed.
+	ReceiveTime, AnswerTime time.Duration
 
 	world  *World
 	number uint32

@@ -1,0 +1,116 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// An overload must leave 90% of the peak, and under 0.1% of the commits unknown.
+// Each test first shows a rate that the cluster does serve in full, and takes that for its peak.
+
+// offered is a load that does not hold back. Each of its calls has a second.
+type offered struct {
+	began, served, unknown int
+}
+
+// offeredCall is a call on an object that no other call has.
+type offeredCall func(ctx context.Context, k *client, name string) (ledgerlock.Outcome, error)
+
+func offeredPut(size int) offeredCall {
+	return func(ctx context.Context, k *client, name string) (ledgerlock.Outcome, error) {
+		v, err := k.Put(ctx, name, make([]byte, size))
+		return v.Outcome, err
+	}
+}
+
+func offeredRead(ctx context.Context, k *client, _ string) (ledgerlock.Outcome, error) {
+	return ledgerlock.Committed, failureOf(k.Get(ctx, k.Name+"/own"))
+}
+
+// offer has random clients begin so many calls a second, for some time.
+func (c *cluster) offer(fleet []*client, rate int, lasts time.Duration, call offeredCall) *offered {
+	load := new(offered)
+	for range time.Duration(rate) * lasts / time.Second {
+		k := fleet[c.Rand.IntN(len(fleet))]
+		name := fmt.Sprint(k.Name, "/", c.Rand.Uint64())
+		count := func(ctx context.Context, _ *client) error {
+			load.began++
+			outcome, err := call(ctx, k, name)
+			if err == nil && outcome == ledgerlock.Committed {
+				load.served++
+			} else if err == nil && outcome == ledgerlock.Unknown {
+				load.unknown++
+			}
+			return nil
+		}
+		c.After(c.Between(0, lasts), func() { k.process.Go(func() { _ = k.within(time.Second, true, count) }) })
+	}
+	return load
+}
+
+// shortOf says how a load that has ended fell short of what a peak would have served in that time.
+func (load *offered) shortOf(peak int, lasted time.Duration) error {
+	possible := int(time.Duration(peak) * lasted / time.Second)
+	if 10*load.served >= 9*possible && 1000*load.unknown < load.began {
+		return nil
+	}
+	return fmt.Errorf("of %d calls, %d were served and %d are unknown, where %d can be served", load.began, load.served, load.unknown, possible)
+}
+
+// servesInFull checks a peak.
+func (c *cluster) servesInFull(fleet []*client, peak int, call offeredCall) {
+	c.t.Helper()
+	load := c.offer(fleet, peak, time.Second, call)
+	c.RunFor(time.Second + 4*moment)
+	must.Equal(c.t, load.served > peak*95/100, true) // No queue has built up.
+	c.RunFor(time.Second)
+	must.Equal(c.t, load.served, peak)
+}
+
+// crowdedFleet is so many clients that few have enough calls under way to go over to TLS, whose work takes no time.
+const crowdedFleet = 800
+
+// slowProcessors lets each node serve 2,000 datagrams a second.
+func (c *cluster) slowProcessors() {
+	each(c.nodes, func(s *server) { s.ReceiveTime, s.AnswerTime = 100*time.Microsecond, 400*time.Microsecond })
+}
+
+func TestAnOverloadFromAFleetKeepsItsUsefulWork(t *testing.T) {
+	const peak, lasts = 450, 3 * time.Second
+	c := newRoomyCluster(t)
+	fleet := c.newIdleFleet(crowdedFleet)
+	c.slowProcessors()
+	c.servesInFull(fleet, peak, offeredPut(100))
+	load := c.offer(fleet, 4*peak, lasts, offeredPut(100))
+	c.RunFor(lasts + 2*time.Second)
+	known.Issue(t, "overload-loses-useful-work", load.shortOf(peak, lasts))
+}
+
+func TestAnOverloadOfReadsDoesNotStopCommits(t *testing.T) {
+	const peak, commitRate, lasts = 500, 30, 3 * time.Second
+	c := newRoomyCluster(t)
+	fleet := c.newIdleFleet(crowdedFleet)
+	c.slowProcessors()
+	c.servesInFull(fleet, peak, offeredRead)
+	reads, commits := c.offer(fleet, 4*peak, lasts, offeredRead), c.offer(fleet, commitRate, lasts, offeredPut(100))
+	c.RunFor(lasts + 2*time.Second)
+	known.Issue(t, "read-overload-stops-commits", errors.Join(reads.shortOf(peak-2*commitRate, lasts), commits.shortOf(commitRate, lasts)))
+}
+
+func TestAnOverloadFromABusyClientKeepsItsUsefulWork(t *testing.T) {
+	const peak, size, lasts = 400, 16 << 10, 4 * time.Second
+	c := newRoomyCluster(t).overTLS()
+	fleet := c.newIdleFleet(1)
+	c.thinLinks(peak * size * 5 / 4)
+	c.servesInFull(fleet, peak, offeredPut(size))
+	load := c.offer(fleet, 3*peak, lasts, offeredPut(size))
+	c.RunFor(lasts + 2*time.Second)
+	known.Issue(t, "busy-client-overload-serves-nobody", load.shortOf(peak, lasts))
+}
