@@ -91,6 +91,8 @@ type RestorePlan struct {
 
 	// passed has, for each part, the cuts that its log goes on beyond, with or without verdicts.
 	passed []History
+	// mayDoubt says that some part's log goes on beyond a cut that is unsure, with or without verdicts.
+	mayDoubt bool
 	// askedRootKey and testimony are recorded for a restore that is made in place of this one.
 	askedRootKey string
 	testimony    []*pb.Recovery_Testimony

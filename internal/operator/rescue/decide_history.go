@@ -61,12 +61,14 @@ func (d *decision) followHistory() error {
 			}
 		}
 		d.passed = append(d.passed, h.passedBy(part))
+		unsure := later.unsure.passedBy(part)
+		d.mayDoubt = d.mayDoubt || len(unsure) > 0 && !d.Rehearsal
 		last := max(d.Censuses[i].LastVerdict, d.Censuses[i].lastOfObject) // The entries of an idle shard bring back no ID.
 		if cut := h.cutBefore(own.First, own.Last, makerOf(part, last), last); cut != nil {
 			d.Shortened = append(d.Shortened, Shortened{Part: i, History: h, Earliest: cut})
 		}
 		if cut := later.unsure.cutBefore(own.First, own.Last, makerOf(part, last), last); cut != nil {
-			d.Doubted = append(d.Doubted, Shortened{Part: i, History: later.unsure.passedBy(part), Earliest: cut})
+			d.Doubted = append(d.Doubted, Shortened{Part: i, History: unsure, Earliest: cut})
 		}
 	}
 	if len(d.Doubted) == 0 {

@@ -581,6 +581,16 @@ func TestARecordThatWasBegunAgainRevivesNothingAndDropsNothing(t *testing.T) {
 					}
 				}
 			}
+			if len(plan.Doubted) > 0 {
+				unread := w.evidence(from, hasRecord)
+				for i := range unread.Censuses {
+					unread.Censuses[i].LastVerdict, unread.Censuses[i].lastOfObject = 0, 0
+				}
+				fetchable := &pb.Backup{RootKey: "named"}
+				if must.Get(Decide(unread)).CheckFetchable(fetchable) == nil {
+					t.Fatalf("after %sthe nodes may fetch source %d, whose reading would show a doubt", w.story, from)
+				}
+			}
 			if len(plan.Doubted) == 0 && source.Map.RestoreTag() != w.m.RestoreTag() {
 				exact++
 			}

@@ -57,7 +57,7 @@ func (p *RestorePlan) CheckFetchable(source *pb.Backup) error {
 		reason = "it does not name its root key"
 	case len(slices.Concat(p.passed...)) > 0:
 		reason = "it goes on beyond what a loss or another restore has kept"
-	case len(p.Doubted) > 0:
+	case p.mayDoubt:
 		reason = "a loss or another restore may have given up some of it"
 	default:
 		return nil
