@@ -72,12 +72,16 @@ func withRights(token *pb.Token, rights pki.Identity) *pb.Token {
 	return token
 }
 
-// EndedByReadmission returns the open tokens of the names that some enrolments readmit. The change that readmits them must revoke those.
+// EndedByReadmission returns the open tokens of the names that some enrolments readmit. The change that readmits them must revoke those,
+// so that a node of release 0.6 refuses them too, and so that no join which was judged before it can follow it.
 func (t *Table) EndedByReadmission(enrolments []*pb.Enrolment) (ids []string) {
+	if t.open.Len() == 0 {
+		return nil
+	}
 	for _, terms := range enrolments {
 		for _, name := range terms.Names {
 			for id := range t.openTokens(name) {
-				if terms.Enrolled > t.Lookup(name).Enrolled && !t.Token(id).Revoked {
+				if terms.Enrolled > t.Lookup(name).Enrolled && !t.tokenForAnyRelease(id).Revoked {
 					ids = append(ids, id)
 				}
 			}
@@ -156,7 +160,7 @@ func (t *Table) openTokens(name string) iter.Seq[string] {
 func (t *Table) MayBeReplaced() iter.Seq[Entry] {
 	var all []Entry
 	for o := range t.open.Ascend(btreemap.Min[openReplacement](), btreemap.Max[openReplacement]()) {
-		state, e := t.Token(o.token), t.Lookup(o.name)
+		state, e := t.tokenForAnyRelease(o.token), t.Lookup(o.name)
 		if number := state.Token.Replaces; !state.Revoked && !state.EndedByRotation && number > e.Revoked && (e.Role == "" || e.Role == pki.Client) {
 			if len(all) == 0 || all[len(all)-1].Name != o.name {
 				all = append(all, Named(o.name))

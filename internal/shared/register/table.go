@@ -212,6 +212,9 @@ func (t *Table) Apply(change *pb.AccessChange) {
 	t.unproven = t.unproven || change.GetEvent() == pb.AccessChange_UNPROVEN_RESTORE
 	t.addFormerClients(change.GetFormerClients())
 	t.followReplacement(change)
+	for _, id := range t.EndedByReadmission(change.GetEnrolments()) {
+		t.updateToken(id, func(r *tokenRow) { r.readmitted = true })
+	}
 	for _, terms := range change.GetEnrolments() {
 		t.enroll(terms)
 	}

@@ -134,6 +134,8 @@ type tokenRow struct {
 	revoked bool
 	// lists is how many parts of the CAs' lists the log had before the token.
 	lists int
+	// readmitted says that the token's name has been readmitted since. A node of release 0.6 revokes nothing for that.
+	readmitted bool
 }
 
 // use counts some joins. A token that keeps its name's rights then has those with which it was used.
@@ -170,6 +172,17 @@ func (t *Table) applyTokens(change *pb.AccessChange) {
 // Token returns the token with an ID, or nil. Its rights are those that it gives now, or has given.
 func (t *Table) Token(id string) *pb.TokenState {
 	_, r, _ := t.tokens.Get(id)
+	r.revoked = r.revoked || r.readmitted && r.used == 0
+	return t.stateOf(id, r)
+}
+
+// tokenForAnyRelease is Token without what only this release counts as an end.
+func (t *Table) tokenForAnyRelease(id string) *pb.TokenState {
+	_, r, _ := t.tokens.Get(id)
+	return t.stateOf(id, r)
+}
+
+func (t *Table) stateOf(id string, r tokenRow) *pb.TokenState {
 	if r.token == nil {
 		return nil
 	}

@@ -58,6 +58,25 @@ func TestAForkEndsTheTokensThatItHasUsedOrRevoked(t *testing.T) {
 	}
 }
 
+func TestAReadmissionEndsAReplacingTokenThatItDoesNotList(t *testing.T) {
+	table, token := NewTable(), tokenFor("a/")
+	token.Name, token.Replaces = "x", 6
+	id := pki.KeyID(token.Key)
+	enroll := func(number uint64) {
+		table.Apply(&pb.AccessChange{Enrolments: []*pb.Enrolment{{Names: []string{"x"}, Role: token.Rights.Role, Enrolled: number}}})
+	}
+	enroll(0)
+	table.Apply(&pb.AccessChange{Revocations: []*pb.AccessChange_Revocation{{Names: []string{"x"}, Number: 5}}})
+	table.Apply(&pb.AccessChange{Token: token})
+	enroll(0)
+	must.Equal(t, table.Token(id).Revoked, false)
+	enroll(5)
+	must.Equal(t, table.Token(id).Revoked, true)
+
+	// A node of release 0.6 may have let the token be used, so a restore must still allow for that.
+	must.Equal(t, len(table.EndReplaced()), 1)
+}
+
 // BenchmarkAMillionJoins folds the log of a fleet that has joined in rounds of 30, as a node does when it starts.
 func BenchmarkAMillionJoins(b *testing.B) {
 	var changes []*pb.AccessChange

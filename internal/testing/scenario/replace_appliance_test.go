@@ -209,6 +209,14 @@ func TestReadmittingANameEndsTheTokenThatReplacesIt(t *testing.T) {
 	must.Equal(t, c.recordEntry(c.enrolledAs("x", c.newNewcomer(), "public/")), pb.Reply_OK)
 	_, err := c.newNewcomer().join(token, "x").wait()
 	must.Fail(t, err, "needs a new token")
+
+	// A node of release 0.6 goes only by what the log lists.
+	listsToken := func(encoded []byte) bool {
+		change := new(pb.AccessChange)
+		must.Do(change.UnmarshalVT(encoded))
+		return len(change.Enrolments) > 0 && len(change.RevokedTokens) == 1
+	}
+	must.Equal(t, slices.ContainsFunc(c.accessLog(), listsToken), true)
 }
 
 func TestAReplacementKeepsTheRightsThatItsNameHasByThen(t *testing.T) {
