@@ -120,7 +120,11 @@ func TestAfterSnapshotsOfEveryDiskTheRecordVetoesResume(t *testing.T) {
 		c.allAnswer()
 	}
 	cutPowerAndSwap()
-	c.admin().run(failed, "resume").says("the cluster has gone back: the record", "of access", "Put back the newer disks")
+	refusal := c.admin().run(failed, "resume")
+	refusal.says("the cluster has gone back: the record", "of access", "Put back the newer disks")
+	if refusal.said("The record shows no rollback") {
+		t.Error("the evidence contradicts the record's veto")
+	}
 	cutPowerAndSwap()
 	c.admin().run(failed, "resume").says("The record shows no rollback", "UNKNOWN: whether all hosts were put back")
 	c.admin().resume()

@@ -199,9 +199,13 @@ func describeEvidence(r *deploy.Resumption) string {
 	if len(r.RestoredNodes) > 0 {
 		text += fmt.Sprintf("The disks of %s are behind their anchors. Those nodes repair themselves if a peer has the newer data.\n", strings.Join(r.RestoredNodes, ", "))
 	}
-	if !r.Recorded {
+	switch {
+	case !r.Recorded:
 		text += "No record of the cluster has been read, so check yourself that no restore has replaced it.\n"
-	} else if r.Compared {
+	case r.Unconfirmed != nil:
+		text += "UNKNOWN: whether there was a rollback, since " + cli.Harmless(r.Unconfirmed.Error()) +
+			". A set of anchors that does not answer may have that. To find out, start it before you confirm.\n"
+	case r.CaughtUp:
 		text += "The record shows no rollback. It has only what admins have done, and can't tell of any commit.\n"
 	}
 	return text

@@ -40,8 +40,10 @@ type Resumption struct {
 	*pb.ResumePlan
 	// Recorded says that the record, or the file of release 0.5, knows this cluster, and so would know of a restore.
 	Recorded bool
-	// Compared says that the disks have been compared with that record. A node of release 0.6 does not tell enough for that.
-	Compared bool
+	// CaughtUp says that the disks have all that the record has. A node of release 0.6 does not tell enough for that.
+	CaughtUp bool
+	// Unconfirmed says what the record has and the machines that answer lack, if a silent set of anchors may have it.
+	Unconfirmed error
 	// Replaced says that one of those, or the anchors, know of a restore that has ended the cluster.
 	Replaced bool
 	// Archives are the places that have been read, and Reach is how far they go. It is nil if there are none.
@@ -219,7 +221,7 @@ func (m Resumer) veto(r *Resumption) (veto, failure error) {
 		if errors.Is(veto, adminrecord.ErrReplaced) {
 			return fmt.Errorf("%w, according to the record at %s. It must never serve again", errReplaced, r.record.Place()), nil
 		}
-		r.Compared, veto = r.Known != nil, cmp.Or(veto, r.behindRecord())
+		veto = cmp.Or(veto, r.judgeReach())
 	case errors.Is(r.RecordUnread, adminrecord.ErrRevoked), r.RecordUnread != nil && r.FirstStart:
 		veto = r.RecordUnread
 	case !r.namesRecord() && m.Admin.Credentials.CA.Rehearsal() == "":
@@ -235,13 +237,27 @@ func (m Resumer) veto(r *Resumption) (veto, failure error) {
 	return veto, nil
 }
 
+// judgeReach returns a veto if the record proves a rollback. A change gets into the record once any one set has anchored it,
+// so its absence proves nothing unless every set answers.
+func (r *Resumption) judgeReach() error {
+	switch lack := r.behindRecord(); {
+	case lack == nil:
+		r.CaughtUp = r.Known != nil
+	case r.Known.Partial:
+		r.Unconfirmed = lack
+	default:
+		return fmt.Errorf("the cluster has gone back: %w", lack)
+	}
+	return nil
+}
+
 // behindRecord says what the record, which has been read, has and the waiting machines lack.
 func (r *Resumption) behindRecord() error {
 	if r.Known == nil || !r.waits() || r.state.Serving != r.Restore {
 		return nil
 	}
 	if lack := r.state.CheckReach(r.Known); lack != nil {
-		return fmt.Errorf("the cluster has gone back: the record at %s %w", r.record.Place(), lack)
+		return fmt.Errorf("the record at %s %w", r.record.Place(), lack)
 	}
 	return nil
 }

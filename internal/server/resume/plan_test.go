@@ -209,6 +209,12 @@ func TestWhatShowsARollback(t *testing.T) {
 	expect(t, "a set that is out of reach", v, new(pb.Resume), "111...")
 }
 
+func TestTheReachIsPartialWhileASetHasTooFewAnswers(t *testing.T) {
+	for second, want := range map[string]bool{"ccc": false, "cc-": false, "c--": true, "---": true} {
+		must.Equal(t, must.Get(surveyOf("ccc", second).plan(new(pb.Resume))).Known.Partial, want)
+	}
+}
+
 func TestASetThatIsInstalledAgainIsVetoedOnceItsNodeHasCaughtUp(t *testing.T) {
 	v := surveyOf("www", "ccc")
 	v.evidence[1] = new(pb.NodeEvidence)

@@ -60,7 +60,10 @@ func (v *survey) reach(all anchored) *pb.ResumePlan_Reach {
 			latest = record
 		}
 	}
-	return &pb.ResumePlan_Reach{MapVersion: latest.MapVersion, AccessNumber: latest.AccessNumber, AccessHash: latest.AccessHash, LastHeir: latest.LastHeir}
+	return &pb.ResumePlan_Reach{
+		MapVersion: latest.MapVersion, AccessNumber: latest.AccessNumber, AccessHash: latest.AccessHash, LastHeir: latest.LastHeir,
+		Partial: len(all.unknown) > 0,
+	}
 }
 
 // neverServed reports whether nothing shows that any node has joined its anchors.

@@ -673,6 +673,7 @@ type ResumePlan_Reach struct {
 	AccessNumber  uint64                 `protobuf:"varint,2,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`
 	AccessHash    uint64                 `protobuf:"fixed64,3,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
 	LastHeir      uint32                 `protobuf:"varint,4,opt,name=last_heir,json=lastHeir,proto3" json:"last_heir,omitempty"`
+	Partial       bool                   `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"` // Too few anchors of some set answer, and that set may know more.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +734,13 @@ func (x *ResumePlan_Reach) GetLastHeir() uint32 {
 		return x.LastHeir
 	}
 	return 0
+}
+
+func (x *ResumePlan_Reach) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type NodeEvidence_Log struct {
@@ -908,7 +916,7 @@ const file_resume_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xef\a\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\x89\b\n" +
 	"\n" +
 	"ResumePlan\x127\n" +
 	"\aanchors\x18\x01 \x03(\v2\x1d.ledgerlock.ResumePlan.AnchorR\aanchors\x124\n" +
@@ -943,14 +951,15 @@ const file_resume_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\banchored\x18\x02 \x01(\x04R\banchored\x12\x17\n" +
 	"\aon_disk\x18\x03 \x01(\x04R\x06onDisk\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x1a\x8b\x01\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x1a\xa5\x01\n" +
 	"\x05Reach\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12#\n" +
 	"\raccess_number\x18\x02 \x01(\x04R\faccessNumber\x12\x1f\n" +
 	"\vaccess_hash\x18\x03 \x01(\x06R\n" +
 	"accessHash\x12\x1b\n" +
-	"\tlast_heir\x18\x04 \x01(\rR\blastHeir\"\x0e\n" +
+	"\tlast_heir\x18\x04 \x01(\rR\blastHeir\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\x0e\n" +
 	"\fEvidenceCall\"\xd8\x03\n" +
 	"\fNodeEvidence\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +

@@ -144,6 +144,7 @@ func (m *ResumePlan_Reach) CloneVT() *ResumePlan_Reach {
 	r.AccessNumber = m.AccessNumber
 	r.AccessHash = m.AccessHash
 	r.LastHeir = m.LastHeir
+	r.Partial = m.Partial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -497,6 +498,9 @@ func (this *ResumePlan_Reach) EqualVT(that *ResumePlan_Reach) bool {
 		return false
 	}
 	if this.LastHeir != that.LastHeir {
+		return false
+	}
+	if this.Partial != that.Partial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1128,6 +1132,16 @@ func (m *ResumePlan_Reach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LastHeir != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHeir))
 		i--
@@ -1699,6 +1713,9 @@ func (m *ResumePlan_Reach) SizeVT() (n int) {
 	}
 	if m.LastHeir != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHeir))
+	}
+	if m.Partial {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2795,6 +2812,26 @@ func (m *ResumePlan_Reach) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
