@@ -10,4 +10,4 @@ Status: open
 
 **To try.** Date every request by its `sent_ms`, and let replies be a connection's credits. A prototype served 3,200 to 8,100 a second.
 
-**Test.** `scenario.TestAnOverloadFromABusyClientKeepsItsUsefulWork` is expected to fail. It asks for 90% of a rate that the cluster has just served in full, with under 0.1% of the commits unknown. Its peak is that of the links between the nodes.
+**Test.** `scenario.TestAnOverloadFromABusyClientKeepsItsUsefulWork` is expected to fail. It asks for 90% of a rate that the cluster has just served, with under 0.1% of the commits unknown. Its peak is that of the links between the nodes.

@@ -10,4 +10,4 @@ Status: open
 
 **To try.** Give one credit for one call, only while the node has room, and send no probes. A prototype served 84 to 100% of the peak, and left 1 to 49 calls unknown.
 
-**Test.** `scenario.TestAnOverloadFromAFleetKeepsItsUsefulWork` is expected to fail. It asks for 90% of a rate that the cluster has just served in full, with under 0.1% of the commits unknown. Its nodes take time only for clients' datagrams.
+**Test.** `scenario.TestAnOverloadFromAFleetKeepsItsUsefulWork` is expected to fail. It asks for 90% of a rate that the cluster has just served, with under 0.1% of the commits unknown. Its nodes take time only for clients' datagrams.

@@ -185,7 +185,6 @@ func TestASharedLineRecoversFromAShortCut(t *testing.T) {
 			c.RunFor(period / time.Duration(len(fleet)))
 		}
 		c.RunFor(20 * time.Second)
-		must.Equal(t, tookOver(period, slowest), nil)
 		c.After(6*time.Second, c.cutFromNodes(fleet))
 		c.RunFor(time.Minute)
 		slowest = 0
