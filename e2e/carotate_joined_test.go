@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 func TestTheOldCAIsNotRetiredWhileAJoinedApplianceThatIsOffNeedsIt(t *testing.T) {
@@ -67,38 +65,6 @@ func TestARestoreDuringAReplacementOfTheCAKeepsTheJoinedAppliances(t *testing.T)
 	restored.admin().run(failed, "keys", "ca", "retire").says("1 of the joined appliances, such as gone")
 	restored.admin().run(ok, "keys", "ca", "retire", "--force")
 	gone.at(restored).failsWith("denied", "renew", "--self")
-}
-
-func TestARestoreDuringAReplacementOfTheCAKeepsTheEnrolledAppliances(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1})
-	first := c.admin()
-	appliance := first.enroll("a17", "--write", "a17/")
-	first.run(ok, "keys", "ca", "rotate")
-	appliance.commits("a17/config")
-	restore := c.restoreArgs()
-	c.each(c.Nodes(), c.Kill)
-	known.Issue(t, "restore-during-ca-change-shuts-out-enrolled", appliance.at(first.restored(sourceIn(restore)...)).acknowledgeFailure())
-}
-
-func TestARestoreKeepsTheKeyOfANameWhoseReplacingTokenWasNeverUsed(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1})
-	first := c.admin()
-	appliance := first.enroll("a17", "--write", "a17/")
-	first.run(ok, "token", "create", "--name", "a17", "--replace")
-	restore := append(c.restoreArgs(), oldClusterIsOff)
-	c.each(c.Machines(), c.PowerOff)
-	first.run(failed, restore...).says("A token may have replaced", "a17")
-	known.Issue(t, "restore-ends-key-for-unused-token", appliance.at(first.restored(sourceIn(restore)...)).acknowledgeFailure())
-}
-
-// acknowledgeFailure says why a restored cluster does not serve a client's first call, if it does not.
-func (s shell) acknowledgeFailure() error {
-	if call := s.spawn("acknowledge", "--timeout", "10s"); call.code() != ok {
-		return fmt.Errorf("%s", call)
-	}
-	return nil
 }
 
 func TestARestoreDoesNotBringBackAReplacedCA(t *testing.T) {

@@ -22,6 +22,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [kept-keys](kept-keys.md): Keeping only the key generations that a shard has used.
 - [compression](compression.md): Two forms of contents with one binding, and what unpacking may cost.
 - [opens](opens.md): An `Open` as a fact in the shard, in place of a guess from a file's change time.
+- [proof-that-an-open-has-ended](proof-that-an-open-has-ended.md): Why a write passes an `Open` only on proof that it had ended, and the search that checks it.
 
 ## Rollback protection
 
@@ -126,6 +127,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [residual-faults](residual-faults.md): Five suspected faults in storage, and which were real.
 - [reading-records](reading-records.md): A cursor over all records, and its gaps.
 - [old-questions](old-questions.md): Old IDs and long histories.
+- [merging-tables](merging-tables.md): Merging a store's small tables, and what that costs.
 
 ## Repair and disasters
 
@@ -149,6 +151,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [what-a-salvage-reads](what-a-salvage-reads.md): Every place in which a salvage looks for data.
 - [archive-throughput](archive-throughput.md): Reading a shard ahead, annexes, compression, and the reader's memory.
 - [one-decision-for-a-restore](one-decision-for-a-restore.md): A restore as gathering, deciding and executing, and the ceiling on IDs.
+- [restores-that-never-started](restores-that-never-started.md): What a restore takes from the record, and what it does where it can't know.
 
 ## Changing and running a cluster
 
@@ -162,6 +165,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [operators-manual](operators-manual.md): Organising the operator's manual by task.
 - [earlier-releases](earlier-releases.md): Every change of releases 0.2 to 0.5.
 - [one-served-level](one-served-level.md): Serving only the previous release's feature level, and keeping one decoder.
+- [no-client-below-level-4](no-client-below-level-4.md): Why an older cluster serves only admins until its upgrade is finished.
 
 ## Identity and secrets
 
@@ -177,6 +181,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [joining](joining.md): Tokens, the online issuer, and renewals that don't grow the access log.
 - [replacing-an-appliance](replacing-an-appliance.md): A token that ends the old key, and a restore that knows only the token.
 - [admins-record](admins-record.md): One signed series outside the cluster, in place of the files beside a profile.
+- [ended-keys](ended-keys.md): Recording ended keys, and what a replacing token gives.
 
 ## Fleets
 
@@ -200,6 +205,10 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [fleet-alerts](fleet-alerts.md): Metrics of a fleet, what an operator may read, and a limit for silence.
 - [bundles](bundles.md): A directory as one object, and a check that can't reach the real files.
 - [what-a-fleet-records](what-a-fleet-records.md): Who owns a report, who ran a rollout, and what is a hotfix.
+- [judging-appliances](judging-appliances.md): Why a rollout judges appliances, and not its own commits.
+- [agent-believes-its-file](agent-believes-its-file.md): Why the agent believes its file, and reads the head before it installs.
+- [displaced-directory](displaced-directory.md): Keeping the directory that an install displaces.
+- [checks-view](checks-view.md): What an agent's check sees.
 
 ## Testing
 
