@@ -67,6 +67,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [shown-version-is-doubted](bugs/shown-version-is-doubted.md): A version that the new epoch had shown was later reported as possibly lost.
 - [silent-connection-hides-expired-certificate](bugs/silent-connection-hides-expired-certificate.md): A silent connection hid that the client's certificate had expired.
 - [snapshot-puts-stamp-back](bugs/snapshot-puts-stamp-back.md): A write replaced a newer version after `reconcile` and a rollback of its state directory.
+- [time-out-claims-a-rollback](bugs/time-out-claims-a-rollback.md): A time-out said that the shard lacked a version which it had.
 - [told-intent-swallows-later-change](bugs/told-intent-swallows-later-change.md): A verdict that `lookup` or an exit code had told answered a later change.
 - [too-old-id-is-error-above-64k](bugs/too-old-id-is-error-above-64k.md): A too-old ID was an error for large contents.
 - [typescript-conditional-writer-starves](bugs/typescript-conditional-writer-starves.md): A distant TypeScript loop of `get` and a conditional `commit` never won.
@@ -83,10 +84,15 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `admin`
 
 - [clients-shows-live-name-as-revoked](bugs/clients-shows-live-name-as-revoked.md): `clients` showed a name as revoked while it committed.
+- [finish-upgrade-passes-old-anchor](bugs/finish-upgrade-passes-old-anchor.md): `finish-upgrade` passed an old anchor that was down, and nothing ever named it.
 - [needed-follower-fills-its-disk](bugs/needed-follower-fills-its-disk.md): A follower that was needed for a moment filled its disk for good.
 - [removal-finishes-with-key-in-folder](bugs/removal-finishes-with-key-in-folder.md): A removal counted as finished, though the node's folder had the root key in use.
 - [revoke-waits-for-a-shard-that-is-down](bugs/revoke-waits-for-a-shard-that-is-down.md): `revoke` does not finish while any shard is down.
+- [status-calls-contents-lost-too-soon](bugs/status-calls-contents-lost-too-soon.md): The status said that no peer could supply contents while it was still asking.
+- [status-healthy-while-no-shard-commits](bugs/status-healthy-while-no-shard-commits.md): `status` said healthy while every shard refused commits.
+- [status-passes-expired-anchors](bugs/status-passes-expired-anchors.md): `status --strict` passed while every anchor's certificate had expired.
 - [waiting-split-blocks-backups](bugs/waiting-split-blocks-backups.md): A split that waited for room held up backups and `retention`.
+- [write-passes-open-before-finish-upgrade](bugs/write-passes-open-before-finish-upgrade.md): Before `finish-upgrade`, a restored state directory let a write commit after `reconcile`.
 
 ## `cli`
 
@@ -103,6 +109,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [exit-4-after-visible-drop-commits-twice](bugs/exit-4-after-visible-drop-commits-twice.md): A line whose drop could not be synced asked to be repeated, and then committed twice.
 - [export-confirms-guess-at-head](bugs/export-confirms-guess-at-head.md): An export without contents let its reader test guesses at the head.
 - [finish-upgrade-claims-too-much](bugs/finish-upgrade-claims-too-much.md): `finish-upgrade` claimed more than it had checked.
+- [interrupted-revoke-exits-as-failed](bugs/interrupted-revoke-exits-as-failed.md): An interrupted `revoke` exited as a plain failure, though the name was revoked.
 - [json-plan-hides-holes](bugs/json-plan-hides-holes.md): `accept-loss --json` showed a salvage with holes as if nothing were missing.
 - [lost-contents-skip-the-strict-check](bugs/lost-contents-skip-the-strict-check.md): Once some contents were lost for good, `status --strict` read no store.
 - [lost-name-counts-as-new](bugs/lost-name-counts-as-new.md): A name that a restore had lost was enrolled as a new one, and never told.
@@ -119,7 +126,6 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [restored-date-is-taken-once](bugs/restored-date-is-taken-once.md): A restored cluster takes its date at its first start, and no longer at its first write.
 - [returned-log-loses-last-copy](bugs/returned-log-loses-last-copy.md): A node deleted the last copy of contents from a log that was put back.
 - [revert-never-ends-over-damage](bugs/revert-never-ends-over-damage.md): A revert over damaged contents asked to be run again, for ever.
-- [interrupted-revoke-exits-as-failed](bugs/interrupted-revoke-exits-as-failed.md): An interrupted `revoke` exited as a plain failure, though the name was revoked.
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [rollout-from-misreads-dotdot](bugs/rollout-from-misreads-dotdot.md): With `..` after a link, a rollout committed another directory's files.
 - [root-shard-list-takes-register](bugs/root-shard-list-takes-register.md): Root's `shard list` took `ca.register/` from the profile's owner.
@@ -134,13 +140,17 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `client/agent`
 
+- [adopted-file-is-no-way-back](bugs/adopted-file-is-no-way-back.md): If the first version equalled the file, the agent could not go back from the next one.
 - [agent-copies-contents-to-its-state](bugs/agent-copies-contents-to-its-state.md): The agent copied the file's contents to its state directory, which may be less well protected.
+- [agent-deletes-its-own-key](bugs/agent-deletes-its-own-key.md): An agent with --dir deleted its own private key.
 - [agent-dotdot-keeps-another-file](bugs/agent-dotdot-keeps-another-file.md): With `..` after a link, the agent kept another file, and reported it as applied.
-- [agent-follows-a-link-to-a-backup](bugs/agent-follows-a-link-to-a-backup.md): `agent --dir` emptied the directory that a new link led to.
 - [agent-final-change-with-old-date-is-reverted](bugs/agent-final-change-with-old-date-is-reverted.md): A final change could be reverted if its date was not the latest.
+- [agent-follows-a-link-to-a-backup](bugs/agent-follows-a-link-to-a-backup.md): `agent --dir` emptied the directory that a new link led to.
 - [agent-forgets-record-after-link-change](bugs/agent-forgets-record-after-link-change.md): After a link on its path changed, the agent lost its record and its lock.
 - [agent-goes-back-past-applied-version](bugs/agent-goes-back-past-applied-version.md): A version that failed soon after another took the agent back by two.
 - [agent-hook-loops-on-moved-file](bugs/agent-hook-loops-on-moved-file.md): A hook that moved its file aside and back ran for ever.
+- [agent-ignores-trust-variable](bugs/agent-ignores-trust-variable.md): The agent ignored LEDGERLOCK_TRUST.
+- [agent-inside-kept-directory-fights-for-ever](bugs/agent-inside-kept-directory-fights-for-ever.md): An agent whose file lay in another agent's directory fought it for ever.
 - [agent-misses-edit-in-place](bugs/agent-misses-edit-in-place.md): The agent missed an edit that kept its file's size and time.
 - [agent-no-file-while-head-fails-check](bugs/agent-no-file-while-head-fails-check.md): A canary that restarted while the head failed its check never got its last good version back.
 - [agent-no-put-back-during-check](bugs/agent-no-put-back-during-check.md): While a check ran, the agent left a deleted file so.
@@ -149,46 +159,69 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [agent-rewinds-file-after-state-restore](bugs/agent-rewinds-file-after-state-restore.md): After its state was restored, the agent put an older version into the file.
 - [agent-wont-start-on-dangling-link](bugs/agent-wont-start-on-dangling-link.md): The agent would not start on a link whose target was missing.
 - [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
+- [approved-revert-of-final-waits-for-window](bugs/approved-revert-of-final-waits-for-window.md): The approved revert of a final change waited for the window.
+- [check-as-the-service-cannot-read-its-copy](bugs/check-as-the-service-cannot-read-its-copy.md): A check that ran as the service's user could not read its copy.
 - [check-cannot-find-includes](bugs/check-cannot-find-includes.md): The check judges a file away from its neighbours.
+- [check-misses-include-above](bugs/check-misses-include-above.md): --check passed a bad version if a wildcard include lay above the file's directory.
+- [check-misses-neighbours](bugs/check-misses-neighbours.md): --check passed a bad version if its copy of the directory was cut short.
 - [clean-restarts-reject-good-version](bugs/clean-restarts-reject-good-version.md): Three restarts rejected a good version, with the link up all the time.
+- [container-is-left-an-empty-directory](bugs/container-is-left-an-empty-directory.md): A container that mounted the kept directory was left with no files, and the agent reported applied.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md) (a limit): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
+- [cut-off-agent-installs-reverted-change](bugs/cut-off-agent-installs-reverted-change.md): An appliance that was cut off installed a scheduled change that had been reverted.
 - [departed-clone-speaks-for-appliance](bugs/departed-clone-speaks-for-appliance.md): A clone that had left still spoke for a held appliance.
 - [edit-becomes-good-after-full-disk](bugs/edit-becomes-good-after-full-disk.md): After going back on a full disk, the agent could take an edit for the good contents.
 - [edits-stay-after-first-version-fails](bugs/edits-stay-after-first-version-fails.md): After a first version had failed, edits stayed, even after `local release`.
 - [failed-change-after-outage-goes-back-two](bugs/failed-change-after-outage-goes-back-two.md): A change that fails just after an outage takes the agent back two versions.
 - [failed-hook-after-hold-goes-back-to-snapshot](bugs/failed-hook-after-hold-goes-back-to-snapshot.md): A failed hook after a release went back to a snapshot's version.
+- [file-of-deleted-object-is-not-put-back](bugs/file-of-deleted-object-is-not-put-back.md): A file that was lost while the agent was down stayed missing if the head was a deletion.
+- [first-bundle-opens-closed-file](bugs/first-bundle-opens-closed-file.md): A first bundle opened up a file that the appliance had kept closed.
 - [first-narrow-run-says-moved](bugs/first-narrow-run-says-moved.md): `--create` under a narrow prefix could never make a deleted object again.
+- [first-version-destroys-what-it-cannot-restore](bugs/first-version-destroys-what-it-cannot-restore.md): The first version destroyed a directory that the agent could not put back.
 - [freeze-rejects-good-version](bugs/freeze-rejects-good-version.md): A frozen appliance rejects a good version for its link.
+- [full-btrfs-stops-going-back](bugs/full-btrfs-stops-going-back.md): On a full btrfs the agent could not go back.
 - [full-disk-forgets-rejection](bugs/full-disk-forgets-rejection.md): A version that was rejected on a full disk was installed again after a restart.
+- [full-disk-keeps-rejected-tree](bugs/full-disk-keeps-rejected-tree.md): After going back on a full disk, the agent kept the rejected directory for good.
 - [full-disk-strands-appliance](bugs/full-disk-strands-appliance.md): A version that filled the disk was never taken back.
 - [full-shard-hides-failed-canary](bugs/full-shard-hides-failed-canary.md): An agent whose report hung still vouched for the old one.
 - [head-stays-held-back-after-going-back](bugs/head-stays-held-back-after-going-back.md): After going back from a lost version, the agent did not take the surviving head.
 - [hold-erases-a-failure](bugs/hold-erases-a-failure.md): A hold erased a canary's failure, and its rollout went on.
 - [hold-hides-canary-that-crashed](bugs/hold-hides-canary-that-crashed.md): A hold hid a change that had crashed its canary.
 - [hold-hides-canary-that-went-back](bugs/hold-hides-canary-that-went-back.md): A hold hid a canary that had gone back.
-- [hold-loses-an-edit](bugs/hold-loses-an-edit.md): The agent overwrote a file that had just been held.
 - [hold-loses-an-edit-outside-linux](bugs/hold-loses-an-edit-outside-linux.md): Outside Linux, the agent could overwrite an edit that followed `local hold`.
+- [hold-loses-an-edit](bugs/hold-loses-an-edit.md): The agent overwrote a file that had just been held.
+- [hold-of-file-in-directory-holds-nothing](bugs/hold-of-file-in-directory-holds-nothing.md): local hold on a file within a kept directory held nothing.
 - [hook-outlives-agent-killed-at-its-start](bugs/hook-outlives-agent-killed-at-its-start.md): A hook outlived an agent that was killed just as it began.
 - [hook-unkillable](bugs/hook-unkillable.md): A hung hook that the agent could not kill stopped it without a word.
+- [image-directory-on-overlay-is-never-replaced](bugs/image-directory-on-overlay-is-never-replaced.md): On an overlay, the agent started on the image's directory, and could never replace it.
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md) (a limit): A change that cuts the link late strands its appliance, despite `--confirm-within`.
+- [lost-state-ends-keeping-until-window](bugs/lost-state-ends-keeping-until-window.md): After its state was lost, an agent with --when stopped keeping its file.
+- [lost-state-forgets-final-fix](bugs/lost-state-forgets-final-fix.md): An agent whose state was lost or damaged installed an approval from before a final fix.
+- [lost-version-stays-scheduled](bugs/lost-version-stays-scheduled.md): A report said scheduled for good, for a version that a restore had lost.
 - [missing-file-stays-missing-after-loss](bugs/missing-file-stays-missing-after-loss.md): After a loss, an appliance had no file, and `fleet status` called it current.
 - [new-agent-exits-for-a-certificate](bugs/new-agent-exits-for-a-certificate.md): A new agent exited for good if it met a captive portal, or if its profile had expired.
+- [new-appliance-forgets-policy](bugs/new-appliance-forgets-policy.md): An appliance with no version yet forgot the newest policy at a restart.
 - [old-agent-installs-rejected-version](bugs/old-agent-installs-rejected-version.md): An agent of release 0.3 installs a version that a later agent has rejected.
+- [other-teams-policy-locks-agent](bugs/other-teams-policy-locks-agent.md): Another team's approved change made an agent refuse all of its own team's.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
 - [outage-undoes-applied-version-for-good](bugs/outage-undoes-applied-version-for-good.md): An outage undid an applied version for good if the head had failed.
+- [policy-with-same-number-removes-nobody](bugs/policy-with-same-number-removes-nobody.md): A second policy with the same number was applied, and removed nobody.
 - [recovery-folder-stops-the-service](bugs/recovery-folder-stops-the-service.md): The agent's recovery folder keeps a service from starting.
 - [release-after-restart-keeps-the-edit](bugs/release-after-restart-keeps-the-edit.md): After a restart under a hold, `local release` left the edit in place.
 - [release-reinstalls-superseded-version](bugs/release-reinstalls-superseded-version.md): A release installed the version that had cut the link again, though its fix was the head.
 - [release-rejects-good-version](bugs/release-rejects-good-version.md): A link that was mended during a hold got a good version rejected.
+- [release-skips-hook-after-undone-edit](bugs/release-skips-hook-after-undone-edit.md): local release ran no hook if the edit was undone by hand.
 - [released-appliance-stays-held](bugs/released-appliance-stays-held.md): A released appliance that the change took down still counted as held.
+- [repair-during-check-passes-bad-version](bugs/repair-during-check-passes-bad-version.md): A repair during a check made the check judge the old files.
 - [repair-in-last-test-strands-appliance](bugs/repair-in-last-test-strands-appliance.md): A repair before the last test of the link made a bad version good.
 - [repair-under-hold-makes-bad-version-good](bugs/repair-under-hold-makes-bad-version-good.md): A repair under a hold made the bad version the last good one.
 - [restart-confirms-change-early](bugs/restart-confirms-change-early.md): An agent that restarted just after its hook confirmed a change that cut it off.
 - [restart-forgets-doubt-about-good-version](bugs/restart-forgets-doubt-about-good-version.md): After a restart, the agent went back to a version that the cluster had said may be lost.
 - [restored-appliance-shows-wrong-version](bugs/restored-appliance-shows-wrong-version.md): `fleet status` named a version that a restored appliance no longer had.
 - [restored-state-puts-old-version-over-held-file](bugs/restored-state-puts-old-version-over-held-file.md): A release wrote an old version after the state directory had been restored.
+- [restored-state-rewinds-file-outside-window](bugs/restored-state-rewinds-file-outside-window.md): After its state was restored, an agent with --when wrote an old version over the head.
 - [restored-trial-undoes-later-versions](bugs/restored-trial-undoes-later-versions.md): A record from a snapshot made an agent go back too far.
 - [revert-on-full-disk-ends-going-back](bugs/revert-on-full-disk-ends-going-back.md): Reverting a change that had filled the disk left the appliance on that change.
+- [reverted-change-skips-new-window](bugs/reverted-change-skips-new-window.md): A change that was reverted before the agent had --when skipped its window the second time.
 - [reverted-fourth-version-is-installed](bugs/reverted-fourth-version-is-installed.md): The fourth version in a row was installed though it had been reverted.
 - [reverted-version-is-installed-after-its-check](bugs/reverted-version-is-installed-after-its-check.md): A version that was reverted during its check was installed all the same.
 - [reverted-version-returns](bugs/reverted-version-returns.md): The agent tries a reverted version again if a later one fails.
@@ -197,11 +230,17 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [status-shows-wrong-applied-version](bugs/status-shows-wrong-applied-version.md): `fleet status` gave an earlier applied version, or none.
 - [taken-back-version-passes-wave](bugs/taken-back-version-passes-wave.md): A version that the agent had taken back still counted as applied.
 - [torn-mirror-passes-without-checksum](bugs/torn-mirror-passes-without-checksum.md): The agent took a torn mirror for a record with no checksum.
+- [trust-added-ignores-heads-policy](bugs/trust-added-ignores-heads-policy.md): An agent that was given --trust did not read the policy of the version that it ran.
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
 - [uninstalled-lost-version-blocks-head](bugs/uninstalled-lost-version-blocks-head.md): After the loss of a version that its file never had, the agent refused the surviving head.
 - [unwritable-report-hides-failure](bugs/unwritable-report-hides-failure.md): An agent that could not write its report still vouched for it.
+- [upgraded-agent-keeps-envelope](bugs/upgraded-agent-keeps-envelope.md): An upgraded agent kept an envelope that release 0.5 had written to its file.
 - [waves-pass-version-on-trial](bugs/waves-pass-version-on-trial.md): Waves pass a version that is still on trial.
 - [waves-stuck-after-canary-replaced](bugs/waves-stuck-after-canary-replaced.md): A rollout could never go on once its only canary had skipped to a hotfix.
+
+## `client/envelope`
+
+- [secrets-are-packed-for-everyone](bugs/secrets-are-packed-for-everyone.md): Packing gave some secrets a mode that everyone can read.
 
 ## `client/fleet`
 
@@ -308,16 +347,19 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [failed-save-fills-disk-for-good](bugs/failed-save-fills-disk-for-good.md): A client filled a small disk with its own garbage.
 - [full-disk-cuts-mark-and-proofs](bugs/full-disk-cuts-mark-and-proofs.md): On a full disk, a client cut its marks and newest proofs off its log.
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
+- [hint-stops-counting-under-one-leader](bugs/hint-stops-counting-under-one-leader.md): A write passed another directory's `Open`, though the same leader had answered it before.
 - [id-file-loop-ends-in-outage](bugs/id-file-loop-ends-in-outage.md): The loop with an ID file gave up if it began in an outage.
 - [intent-limit-blocks-its-own-retries](bugs/intent-limit-blocks-its-own-retries.md): At the limit of intents, their own retries were refused.
 - [line-takes-intent-of-line-with-id](bugs/line-takes-intent-of-line-with-id.md): A line took the intent of another that had its own ID.
 - [lost-directory-hides-open](bugs/lost-directory-hides-open.md): A write replaced a newer version after an `Open` that its state directory had lost.
 - [old-release-rewrite-makes-two-lines-win](bugs/old-release-rewrite-makes-two-lines-win.md): Two lines both won after the second release had rewritten their log.
 - [pipeline-cancel-is-quadratic](bugs/pipeline-cancel-is-quadratic.md): A large pipeline took seconds to notice that its context had ended.
+- [pipeline-reads-hold-gigabytes](bugs/pipeline-reads-hold-gigabytes.md): A pipeline's reads held gigabytes, whatever its limit on bytes.
 - [program-open-makes-repeat-commit-twice](bugs/program-open-makes-repeat-commit-twice.md): A repeated line committed twice after a program had opened the object.
 - [reads-fail-on-full-shared-state](bugs/reads-fail-on-full-shared-state.md): A read failed while another process's write found the state directory full.
 - [reconcile-takes-old-programs-cursor](bugs/reconcile-takes-old-programs-cursor.md): `reconcile` skipped the versions that a gateway of release 0.3 had committed.
 - [removed-state-directory-stops-writes](bugs/removed-state-directory-stops-writes.md): A client whose state directory was removed never wrote again.
+- [repeat-uploads-a-committed-write](bugs/repeat-uploads-a-committed-write.md): On a thin line, a gateway with many large writes under way confirmed none.
 - [resolve-scans-every-head](bugs/resolve-scans-every-head.md): Each Resolve searched all heads while it held the state directory.
 - [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
 - [root-command-locks-program-out](bugs/root-command-locks-program-out.md): A command that ran as root took a program's state directory away.
@@ -325,39 +367,49 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [shared-state-hides-loss](bugs/shared-state-hides-loss.md): A process that shared the state directory erased the proof of a lost version.
 - [shared-state-hides-rollback](bugs/shared-state-hides-rollback.md): A process that shares the state directory can erase the proof of an unnoticed rollback.
 - [shell-loop-starves](bugs/shell-loop-starves.md) (open): A distant shell loop of `get` and `commit --expect` never won.
+- [state-log-is-read-whole](bugs/state-log-is-read-whole.md): The state directory's log grew to 12 times its state, and every process read all of it into memory.
 - [status-forgets-the-moved-nodes](bugs/status-forgets-the-moved-nodes.md): An admin lost the cluster during a move of one node at a time.
 - [suspended-rollout-blocks-its-revert](bugs/suspended-rollout-blocks-its-revert.md): A suspended rollout blocked its own revert.
 - [typescript-one-name-acknowledges-for-another](bugs/typescript-one-name-acknowledges-for-another.md): In a shared TypeScript state directory, one name acknowledged a loss for another.
 - [unwritten-mark-swallows-later-change](bugs/unwritten-mark-swallows-later-change.md): A mark that could not be written let an intent swallow a later change.
 - [verify-accepts-edited-outcome](bugs/verify-accepts-edited-outcome.md): `verify --contents` accepted a commit that was edited to `reused`, and refused a sound closure.
 - [watcher-stops-saving-proofs](bugs/watcher-stops-saving-proofs.md): After one write met another's lock, a watcher never saved its proofs again.
+- [write-passes-open-with-repeated-token](bugs/write-passes-open-with-repeated-token.md): A running write took a later `Open` for one that had failed, and replaced a newer version.
 - [write-passes-reconciles-fence](bugs/write-passes-reconciles-fence.md): A write that was still running committed after `reconcile` had said that none could.
+- [write-passes-stand-ins-open](bugs/write-passes-stand-ins-open.md): A running write committed after `reconcile`, if a stand-in directory had taken the `Open`.
 
 ## `client/link`
 
 - [admin-stays-on-cut-off-node](bugs/admin-stays-on-cut-off-node.md): Admin commands stayed on a node that was cut off.
+- [burst-wedges-state-disk](bugs/burst-wedges-state-disk.md): One burst on a small state disk stopped a client's writes until it was restarted.
 - [bursty-upload-loses-its-connection](bugs/bursty-upload-loses-its-connection.md): An upload that arrived in bursts lost its connection.
 - [busy-object-never-recovers](bugs/busy-object-never-recovers.md): After one short stall, a busy object never committed again.
 - [ca-replaced-by-old-list-of-machines](bugs/ca-replaced-by-old-list-of-machines.md): `keys ca rotate` could make a CA that left out a new node.
 - [client-returns-to-useless-node](bugs/client-returns-to-useless-node.md): A client kept coming back to a node that could not serve.
+- [commands-miss-new-nodes-and-renewals](bugs/commands-miss-new-nodes-and-renewals.md): An appliance that only ran commands missed new nodes and renewals, and was locked out.
 - [concurrent-slow-puts-starve](bugs/concurrent-slow-puts-starve.md): Several Puts that share a slow link starve.
 - [crowd-keeps-network-full](bugs/crowd-keeps-network-full.md) (open): A crowd that needs seconds of a narrow network keeps it full.
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
+- [emergency-rotation-costs-every-client-a-handshake](bugs/emergency-rotation-costs-every-client-a-handshake.md) (open): An emergency rotation costs every client a handshake.
+- [fallback-waits-for-tcp](bugs/fallback-waits-for-tcp.md): A client that has gone over to TLS waits for TCP, although UDP passes again.
+- [fetching-node-ends-watches](bugs/fetching-node-ends-watches.md): A node that waited for `restore --fetch` ended every watch and call that reached it.
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [long-cut-heals-slowly](bugs/long-cut-heals-slowly.md) (open): After a cut of over 125 s, callers in doubt wait up to 8 s for their verdicts.
-- [move-strands-idle-clients](bugs/move-strands-idle-clients.md) (open): Moving the nodes one at a time strands a running client that is idle.
-- [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [lossy-link-is-taken-for-a-full-network](bugs/lossy-link-is-taken-for-a-full-network.md): A client on a lossy link takes that for a full network.
-- [emergency-rotation-costs-every-client-a-handshake](bugs/emergency-rotation-costs-every-client-a-handshake.md) (open): An emergency rotation costs every client a handshake.
-- [fallback-waits-for-tcp](bugs/fallback-waits-for-tcp.md): A client that has gone over to TLS waits for TCP, although UDP passes again.
 - [lost-parts-cause-no-fallback](bugs/lost-parts-cause-no-fallback.md): A path that passes probes and drops parts keeps its client on datagrams.
+- [many-updates-collapse](bugs/many-updates-collapse.md) (open): Many `Update`s of one client on one object fall to a few commits a second.
+- [move-strands-idle-clients](bugs/move-strands-idle-clients.md) (open): Moving the nodes one at a time strands a running client that is idle.
 - [overdue-write-probes-without-a-ticket](bugs/overdue-write-probes-without-a-ticket.md): An overdue write at the gate crashed a client whose ticket had gone.
+- [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
+- [prepare-seals-under-retired-key](bugs/prepare-seals-under-retired-key.md): `Session.Prepare` sealed under a key that an emergency had already retired.
 - [probes-fill-a-thin-line](bugs/probes-fill-a-thin-line.md) (open): On a thin line with a deep buffer, clients' probes keep the line full.
 - [quick-replacement-strands-idle-clients](bugs/quick-replacement-strands-idle-clients.md): An idle client loses a cluster whose nodes are all replaced quickly.
 - [refused-dial-lengthens-first-wait](bugs/refused-dial-lengthens-first-wait.md): A refused dial made a new client wait over a second for a node that hangs.
 - [resealed-attempt-waits-for-itself](bugs/resealed-attempt-waits-for-itself.md): After a rotation, a large commit on a thin link waited for its own next attempt.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
+- [rewrite-loses-opens](bugs/rewrite-loses-opens.md): A busy client's rewrite of its log lost the `Open`s that it made meanwhile.
+- [running-clients-ignore-new-addresses](bugs/running-clients-ignore-new-addresses.md): A running client never took up its profile's new addresses.
 - [short-deadlines-never-fail-over](bugs/short-deadlines-never-fail-over.md): A client with short deadlines never left a node that could not reach its leader.
 - [short-timeout-never-leaves-blocked-udp](bugs/short-timeout-never-leaves-blocked-udp.md) (open): Once UDP is blocked, a command with a short time-out fails for the rest of its ticket's life.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
@@ -368,6 +420,8 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `client/profile`
 
+- [admin-commands-ignore-saved-nodes](bugs/admin-commands-ignore-saved-nodes.md): `resume`, `backup create` and `shard list` ignored the saved list of nodes.
+- [deposed-leader-asks-for-its-handover](bugs/deposed-leader-asks-for-its-handover.md): A deposed leader still asked Raft for its handover.
 - [expired-renewal-hides-valid-certificate](bugs/expired-renewal-hides-valid-certificate.md): An expired renewal hides the profile's valid certificate.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 
@@ -387,7 +441,10 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `operator/adminrecord`
 
+- [empty-reply-is-taken-for-a-web-page](bugs/empty-reply-is-taken-for-a-web-page.md): Nothing could be written to a bucket whose empty replies have the type `text/html`.
 - [record-shuts-out-other-users](bugs/record-shuts-out-other-users.md): A record in a shared directory shuts out every user but its first writer.
+- [remote-place-becomes-a-local-folder](bugs/remote-place-becomes-a-local-folder.md): `init` took `admin@nas:/srv/record` for a local folder.
+- [root-key-file-stops-access-changes](bugs/root-key-file-stops-access-changes.md): A root key that was kept as `NAME.root-key` stopped all changes of access, and the error said to delete it.
 
 ## `operator/archive`
 
@@ -402,8 +459,11 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [begun-base-is-ignored-after-damage](bugs/begun-base-is-ignored-after-damage.md): A restore ignored a base that had been begun before the old one was damaged.
 - [full-archive-is-never-pruned](bugs/full-archive-is-never-pruned.md): On a full disk an old base outstayed its retention, so the archive stayed stopped.
 - [full-archive-unpruned-after-restore](bugs/full-archive-unpruned-after-restore.md): After a restore, a full archive was never pruned.
+- [longer-history-brings-nothing-back](bugs/longer-history-brings-nothing-back.md): A restore with a longer history retention brought nothing back.
+- [old-restore-revives-given-up-verdict](bugs/old-restore-revives-given-up-verdict.md): Release 0.6 restored a backup of feature level 5, and gave a doubted ID its receipt again.
 - [old-token-overlooks-finished-restore](bugs/old-token-overlooks-finished-restore.md): Two admins' restores both made a cluster, though the old anchors told the second of the first.
 - [put-back-archive-stops-healthy-shards](bugs/put-back-archive-stops-healthy-shards.md): After damage to the archive, healthy shards' commits could not be restored while another shard refused.
+- [restore-plan-crawls-through-archive](bugs/restore-plan-crawls-through-archive.md): The plan of `restore --fetch` read an archive one request at a time.
 - [unready-base-is-never-checked](bugs/unready-base-is-never-checked.md): The archiver did not notice damage in a base that was not ready.
 
 ## `operator/bench`
@@ -462,18 +522,27 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `operator/enrolment`
 
+- [profile-renewed-by-05-cannot-return](bugs/profile-renewed-by-05-cannot-return.md): A profile that 0.5 renewed during a replacement of the CA never fetched the new CA.
 - [renew-lengthens-certificates](bugs/renew-lengthens-certificates.md): `renew` turned a certificate of 90 days into one of ten years.
+- [renew-needs-the-cluster](bugs/renew-needs-the-cluster.md): `renew` failed while a node listened and could not serve.
 - [replacement-keeps-the-old-key](bugs/replacement-keeps-the-old-key.md): A replacing token certified an enrolled or earlier key again.
+- [restore-during-ca-change-shuts-out](bugs/restore-during-ca-change-shuts-out.md) (open): A restore during a replacement of the CA shuts out each enrolled appliance that has an old profile.
+- [restore-ends-key-for-token-of-former-ca](bugs/restore-ends-key-for-token-of-former-ca.md): A restore ended a healthy key for a token that had ended with its CA.
 - [restore-misses-moved-anchors](bugs/restore-misses-moved-anchors.md): `restore` did not look for anchors that had moved since the backup.
 - [retire-overlooks-enrolled-appliances](bugs/retire-overlooks-enrolled-appliances.md): Retiring the CA shut out enrolled appliances that were off.
 - [revoked-admins-joiners-unnamed](bugs/revoked-admins-joiners-unnamed.md): Revoking an admin said nothing of those who had joined by its tokens.
 - [root-change-keeps-leaked-keys](bugs/root-change-keeps-leaked-keys.md): A change of the root key left the keys that it had wrapped in use.
 - [second-restore-forgets-carried-retention](bugs/second-restore-forgets-carried-retention.md): A second restore readmitted a client that the first had kept out.
 - [total-row-counts-as-appliance](bugs/total-row-counts-as-appliance.md): A spreadsheet's row of totals counted as an appliance.
+- [unrecorded-key-is-certified-again](bugs/unrecorded-key-is-certified-again.md) (open): An ended key that nobody has recorded can be certified again.
+- [unused-token-ends-healthy-key](bugs/unused-token-ends-healthy-key.md) (open): A restore without the old anchors ends a healthy key for a replacing token that nobody used.
 
 ## `operator/fetch`
 
+- [fetch-calls-a-sound-archive-damaged](bugs/fetch-calls-a-sound-archive-damaged.md): `restore --fetch` called a sound archive damaged, on one node's word.
+- [fetch-plan-asks-too-little-disk](bugs/fetch-plan-asks-too-little-disk.md): The plan of `restore --fetch` asked for half the disk that a node took.
 - [fetched-store-of-another-plan](bugs/fetched-store-of-another-plan.md): A node served the store that it had fetched for another plan.
+- [two-copies-replace-verified-stores](bugs/two-copies-replace-verified-stores.md): Two copies of `--dir` left a restore that exited 0 with no shard's data.
 
 ## `operator/lineage`
 
@@ -488,7 +557,10 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [late-delete-breaks-finished-backup](bugs/late-delete-breaks-finished-backup.md): A late copy of a deletion removed a shard from a finished backup.
 - [linked-base-is-unseen](bugs/linked-base-is-unseen.md): Behind a linked directory, the archiver reported no lag while a restore found no archive.
 - [listing-loops-without-start-after](bugs/listing-loops-without-start-after.md): A bucket that ignored start-after was listed without end.
+- [long-record-passes-for-unreachable](bugs/long-record-passes-for-unreachable.md): `resume` called a long record unreachable, and offered to start a cluster that a restore had replaced.
 - [moved-archive-goes-on-beneath-mount](bugs/moved-archive-goes-on-beneath-mount.md): An archive that had been moved to a disk of its own went on beneath the mount point.
+- [resume-ignores-the-record](bugs/resume-ignores-the-record.md): `resume` ignored a loss or a revocation that the record had and the disks lacked.
+- [silent-place-stops-admins](bugs/silent-place-stops-admins.md): A record or an archive that did not answer hung `resume`, and stopped `record restart` and `revoke --list`.
 - [standby-exits-on-passing-403](bugs/standby-exits-on-passing-403.md): An archiver that stood by exited at a passing refusal.
 - [unmounted-archive-starts-anew](bugs/unmounted-archive-starts-anew.md): An archiver started a new archive beneath the mount point of its disk.
 
@@ -498,9 +570,12 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [accept-loss-ends-serving-shard](bugs/accept-loss-ends-serving-shard.md): With one link down, `accept-loss` ended a shard that served.
 - [accept-loss-refused-by-newer-map](bugs/accept-loss-refused-by-newer-map.md): `accept-loss` failed if the map changed while it verified the backup.
 - [accept-loss-starved-by-map-changes](bugs/accept-loss-starved-by-map-changes.md): `accept-loss` never finished while a script enrolled appliances.
+- [accept-loss-trusts-revoked-signer](bugs/accept-loss-trusts-revoked-signer.md): `accept-loss` did not say that a revoked admin had signed its backup.
+- [audit-stops-at-doubtful-head](bugs/audit-stops-at-doubtful-head.md): An audit ended at the first doubtful head, and did not say that it was unfinished.
 - [backup-of-restored-cluster-refused](bugs/backup-of-restored-cluster-refused.md): `accept-loss` refused a restored cluster's own backup.
 - [backup-with-fast-clock-cannot-be-restored](bugs/backup-with-fast-clock-cannot-be-restored.md): A backup taken on a fast clock could not be restored.
 - [combine-drops-contents-the-backup-has](bugs/combine-drops-contents-the-backup-has.md): `backup combine` left out contents that the other backup had.
+- [combine-fills-nothing-under-retention](bugs/combine-fills-nothing-under-retention.md): With a retention, `backup combine` filled none of a hole, and blamed the intact backup.
 - [combine-ignores-backup-from-before-split](bugs/combine-ignores-backup-from-before-split.md): `backup combine` left a hole that a backup from before a split could fill.
 - [combine-ignores-lenders-log](bugs/combine-ignores-lenders-log.md): `backup combine` left a hole unfilled if the other backup had those commits only in its log.
 - [combine-prefers-parent-over-child](bugs/combine-prefers-parent-over-child.md): `backup combine` replaced a child's part with its parent's older one.
@@ -513,19 +588,26 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [loss-from-archive-empties-split-range](bugs/loss-from-archive-empties-split-range.md): Accepting a loss from an archive could empty half of a shard.
 - [loss-names-wrong-kept](bugs/loss-names-wrong-kept.md): A signed loss said that lost versions had come through.
 - [loss-trusts-the-clocks](bugs/loss-trusts-the-clocks.md): An accepted loss gives an ID a second verdict if the clocks have gone back.
+- [lost-contents-stop-backups](bugs/lost-contents-stop-backups.md): A shard that had lost thousands of versions could not be backed up.
 - [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child could not be accepted while the map called it unborn.
+- [parted-log-loses-settings](bugs/parted-log-loses-settings.md): A second restore lost a longer retention, quotas and disowned nodes.
 - [plain-backup-waits-on-unreadable-version](bugs/plain-backup-waits-on-unreadable-version.md): A plain backup never ended if one version was unreadable everywhere.
+- [plan-hides-rolled-back-record](bugs/plan-hides-rolled-back-record.md): A restore's plan gave no hint that its record had been rolled back.
 - [restore-brings-back-given-up-ids](bugs/restore-brings-back-given-up-ids.md): A restore brought back a verdict that an accepted loss had given up.
+- [restore-cuts-the-other-half-of-a-split](bugs/restore-cuts-the-other-half-of-a-split.md): A restore deleted verdicts that no loss had given up, if it knew that loss only from the admin log.
 - [restore-forgets-a-disowned-node](bugs/restore-forgets-a-disowned-node.md): A restore from before a node's removal trusts that node again.
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
+- [restore-retires-anchors-before-record-fails](bugs/restore-retires-anchors-before-record-fails.md): `restore` ended the old cluster, and only then found that it could not write the record.
 - [restore-takes-a-forged-backup](bugs/restore-takes-a-forged-backup.md): `restore` takes a forged backup.
 - [restore-undoes-restored-clusters-loss](bugs/restore-undoes-restored-clusters-loss.md): A second restore undid a loss that the first one's cluster had accepted.
 - [restored-parent-drops-childs-range](bugs/restored-parent-drops-childs-range.md): A parent that was restored under an old map lost later commits.
 - [salvage-after-move-dials-old-addresses](bugs/salvage-after-move-dials-old-addresses.md): A salvage could not read disks that had moved to new hosts.
 - [salvage-borrows-childs-records](bugs/salvage-borrows-childs-records.md): A salvage could not borrow records from a store from before a split.
+- [salvage-drops-log-of-store-set-aside](bugs/salvage-drops-log-of-store-set-aside.md): A salvage dropped an intact log, if the node had set its store aside.
 - [salvage-empty-on-one-damaged-head](bugs/salvage-empty-on-one-damaged-head.md): One damaged head on the last disk left a salvage with nothing.
+- [salvage-fails-if-remade-head-was-swept](bugs/salvage-fails-if-remade-head-was-swept.md): With a contents retention, three bad blocks made a salvage give up a whole shard.
 - [salvage-fails-when-control-nodes-are-gone](bugs/salvage-fails-when-control-nodes-are-gone.md): One shard without a disk made the whole salvage fail.
 - [salvage-hides-doubt-of-its-map](bugs/salvage-hides-doubt-of-its-map.md): A salvage could take an epoch that was given up, and name no gap.
 - [salvage-hides-silent-ancestor](bugs/salvage-hides-silent-ancestor.md): A salvage did not name a parent's copies that it could not search.
@@ -540,13 +622,19 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [salvage-omits-serving-child](bugs/salvage-omits-serving-child.md): A salvage in the middle of a split left out a child that had served.
 - [salvage-prefers-old-store-to-remade-heads](bugs/salvage-prefers-old-store-to-remade-heads.md): A salvage took an old store, though it could have remade a newer one's heads.
 - [salvage-puts-head-back](bugs/salvage-puts-head-back.md): A salvage put a head back, though the later request was intact.
+- [salvage-replays-past-lost-open](bugs/salvage-replays-past-lost-open.md): After a salvage, a write that was told `closed` had committed.
 - [salvage-skips-cut-off-node](bugs/salvage-skips-cut-off-node.md): A salvage did not ask a node that only its peers could not reach.
 - [salvage-skips-silent-node-unflagged](bugs/salvage-skips-silent-node-unflagged.md): A salvage passed over a silent node, and flagged nothing.
 - [salvage-stops-at-log-damage-unflagged](bugs/salvage-stops-at-log-damage-unflagged.md): A salvage stopped at damage in a log, and called itself intact.
 - [salvage-takes-given-up-epoch](bugs/salvage-takes-given-up-epoch.md): A salvage went by one node's old map, and took an epoch that had been given up.
+- [salvage-times-out-while-mending](bugs/salvage-times-out-while-mending.md): A salvage with thousands of versions to mend started again for ever.
 - [second-admins-loss-is-undone-by-restore](bugs/second-admins-loss-is-undone-by-restore.md): A restore brought back verdicts that another admin's loss had given up.
 - [second-loss-prefers-dead-epoch](bugs/second-loss-prefers-dead-epoch.md): At a second loss, a backup of the dead epoch looked best.
+- [slow-bucket-gets-no-backup](bugs/slow-bucket-gets-no-backup.md): A backup to a bucket behind a slow link started again for ever.
+- [two-restores-without-record-both-serve](bugs/two-restores-without-record-both-serve.md): Two restores that overlapped both made a cluster if the record was lost.
 - [undo-losses-gives-second-verdicts](bugs/undo-losses-gives-second-verdicts.md): `restore --undo-losses` gives IDs a second verdict.
+- [unfinished-record-move-has-no-way-out](bugs/unfinished-record-move-has-no-way-out.md): An unfinished `record move` blocked every restore, and every other place.
+- [unstarted-restore-decides](bugs/unstarted-restore-decides.md): A restore that never started decided the next one's floor, root key and revocations.
 
 ## `operator/topology`
 
@@ -615,7 +703,34 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/contact`
 
+- [agent-of-deleted-object-is-not-shown](bugs/agent-of-deleted-object-is-not-shown.md): An online appliance whose object was deleted was missing from `fleet status`.
+- [copied-hotfix-blocks-later-changes](bugs/copied-hotfix-blocks-later-changes.md): A hotfix that had been copied to its file blocked every later change.
+- [hotfix-on-skipped-canary-stops-rerun](bugs/hotfix-on-skipped-canary-stops-rerun.md): A hotfix on a skipped canary kept a rollout from finishing.
+- [max-failed-counts-objects](bugs/max-failed-counts-objects.md): The limits counted objects, and not appliances.
+- [moved-agent-stays-off-for-good](bugs/moved-agent-stays-off-for-good.md): An agent that was moved to another object also counted as off, for good.
+- [new-commits-keep-behind-alert-silent](bugs/new-commits-keep-behind-alert-silent.md): Each new commit started an appliance's hour behind again.
+- [next-run-skips-failed-canaries](bugs/next-run-skips-failed-canaries.md): A pipeline's next run skipped canaries that had failed.
+- [node-crash-stops-good-rollout](bugs/node-crash-stops-good-rollout.md) (open): A node's crash, join or departure stops a good rollout if an appliance is off.
+- [node-restart-stops-good-rollout](bugs/node-restart-stops-good-rollout.md): A node's clean restart stopped a good rollout for good.
+- [old-agent-applies-envelope](bugs/old-agent-applies-envelope.md): An agent of release 0.5 wrote an envelope over its file, and the wave passed.
+- [old-agent-passes-wave-on-trial](bugs/old-agent-passes-wave-on-trial.md): A wave passed on an agent of release 0.5 whose trial then failed.
+- [operator-closes-derived-id](bugs/operator-closes-derived-id.md): An operator could close a pipeline's ID on any object.
+- [plan-for-new-appliances-overwrites-fleet](bugs/plan-for-new-appliances-overwrites-fleet.md): A plan for new appliances gave their file to the whole fleet.
+- [printed-command-drops-timeout](bugs/printed-command-drops-timeout.md): The printed command dropped `--timeout`, so a bad wave passed.
+- [repeated-revert-says-undone](bugs/repeated-revert-says-undone.md): A repeated revert said that a change was undone, after it had come back.
+- [restarting-exporter-pages-nobody](bugs/restarting-exporter-pages-nobody.md): An exporter that kept dying before its first count raised no alert.
+- [revert-to-rejected-contents-keeps-change](bugs/revert-to-rejected-contents-keeps-change.md): A revert exited 0 while an appliance went on running the change.
+- [reverted-hotfix-is-overwritten](bugs/reverted-hotfix-is-overwritten.md): A rollout of files overwrote a hotfix that a revert had put back.
+- [revoked-appliances-silence-going-off](bugs/revoked-appliances-silence-going-off.md): Revoked appliances silenced the alert for a fleet that goes off.
+- [run-without-waves-finishes-stopped-rollout](bugs/run-without-waves-finishes-stopped-rollout.md): A run without waves marked a stopped rollout finished.
+- [runner-of-a-plan-is-refused-its-waves](bugs/runner-of-a-plan-is-refused-its-waves.md): A writer of the whole prefix could not run a stored plan with waves.
+- [show-keeps-returned-appliance-silent](bugs/show-keeps-returned-appliance-silent.md): `rollouts show` kept an appliance silent after it had come back.
 - [shown-clone-is-forgotten](bugs/shown-clone-is-forgotten.md): The fleet's status lost sight of a clone that it had shown.
+- [small-wave-after-ring-is-dropped](bugs/small-wave-after-ring-is-dropped.md): A numbered wave after a ring was dropped.
+- [stopped-alert-ends-after-ten-plans](bugs/stopped-alert-ends-after-ten-plans.md): The alert for a stopped rollout ended after ten more plans.
+- [table-rows-with-hash-are-dropped](bugs/table-rows-with-hash-are-dropped.md): A table's row was dropped if its first cell started with #.
+- [withdrawn-canary-vouches-for-wave](bugs/withdrawn-canary-vouches-for-wave.md): A rollout went on after its change had been taken back.
+- [writer-forges-applied](bugs/writer-forges-applied.md): Any writer of the prefix could forge an appliance's `applied`.
 
 ## `server/control`
 
@@ -637,6 +752,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/daemon`
 
+- [old-node-renews-without-a-right](bugs/old-node-renews-without-a-right.md): A pipeline lost its right to plan rollouts if a node of 0.5 renewed it.
 - [wiped-node-exits-on-full-disk](bugs/wiped-node-exits-on-full-disk.md): A wiped node exited if its disk was full as it started.
 
 ## `server/folder`
@@ -672,6 +788,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [cancelled-split-keeps-its-store](bugs/cancelled-split-keeps-its-store.md): The store of a cancelled split stayed for ever if its node stopped before deleting it.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md) (a limit): A node's fault under heavy load stalls calls for many seconds.
 - [purge-misses-uncommitted-keys](bugs/purge-misses-uncommitted-keys.md): A purge missed keys under the old root key that were logged late, and never committed.
+- [purged-node-keeps-copy-of-store](bugs/purged-node-keeps-copy-of-store.md): `keys root status` called a node purged, beside a copy of an old store.
 - [salvage-misses-unmapped-loss](bugs/salvage-misses-unmapped-loss.md): If no map of an accepted loss is left, a salvage takes nothing from the new shard.
 - [salvage-trusts-folder-map](bugs/salvage-trusts-folder-map.md): One flipped bit in the last disk's saved map cost a salvage a shard, or everything.
 
@@ -746,7 +863,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [pre-vote-judged-by-stale-log](bugs/pre-vote-judged-by-stale-log.md): A pre-vote's commit index was judged by entries that Raft had replaced.
 - [reads-depose-leader-on-slow-disks](bugs/reads-depose-leader-on-slow-disks.md): Reads depose their leader while the anchors' disks are slow and busy.
 - [salvage-applies-entry-copied-after-a-vote](bugs/salvage-applies-entry-copied-after-a-vote.md): A salvage could apply a deposed leader's entry.
-- [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md) (a limit): Without the anchors, a salvage can apply an entry that never committed.
+- [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
 - [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md): A salvage dropped each shard's last confirmed commit.
 - [salvage-empty-on-different-heads](bugs/salvage-empty-on-different-heads.md): A salvage saved nothing of a shard whose replicas each had another damaged head.
 - [salvage-ignores-anchors](bugs/salvage-ignores-anchors.md): A salvage ignored what the anchors knew of lost disks.
@@ -776,6 +893,10 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [old-map-turns-clients-away](bugs/old-map-turns-clients-away.md): A node that had missed a revocation turned all its clients away for seconds.
 
+## `server/scrub`
+
+- [lost-contents-keep-nodes-dialing](bugs/lost-contents-keep-nodes-dialing.md): Lost contents kept an idle cluster busy, and held up its archive.
+
 ## `server/session`
 
 - [full-node-ends-live-connections](bugs/full-node-ends-live-connections.md): A full node ended live connections that could not answer its test.
@@ -803,6 +924,9 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [applied-row-bit-makes-store-useless](bugs/applied-row-bit-makes-store-useless.md): One flipped bit in the row that names a store's last entry made all of that store useless.
 - [bad-sector-on-leader-hangs-reads](bugs/bad-sector-on-leader-hangs-reads.md): A bad sector on the leader made an object unreadable until the next scrub.
 - [bad-sector-replica-never-repairs](bugs/bad-sector-replica-never-repairs.md): A bad sector under an old receipt kept a replica out for good.
+- [busy-large-shard-never-splits](bugs/busy-large-shard-never-splits.md): A large shard never split while it was busy.
+- [busy-store-is-never-scrubbed](bugs/busy-store-is-never-scrubbed.md): A scrub never ended while contents came faster than it read.
+- [check-starts-at-the-scrubs-place](bugs/check-starts-at-the-scrubs-place.md): A check passed over the contents that the scrub had already read.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md) (open): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [copy-deletes-unread-log](bugs/copy-deletes-unread-log.md): A copy during read errors deleted the log that had the last copy.
 - [damaged-deletions-hide-contents](bugs/damaged-deletions-hide-contents.md): A damaged table of deletions hid intact contents.
@@ -811,17 +935,21 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [damaged-table-hides-earlier-records](bugs/damaged-table-hides-earlier-records.md): A damaged table hid the intact records before it.
 - [different-records-damaged-livelock](bugs/different-records-damaged-livelock.md): Retries that met different damaged records kept every repair from finishing.
 - [dropped-contents-called-damaged](bugs/dropped-contents-called-damaged.md): Contents that a retention dropped can be reported as damaged.
+- [failed-open-pins-the-log](bugs/failed-open-pins-the-log.md): A store that had once failed kept old segments until a restart.
 - [failed-replica-retried-late](bugs/failed-replica-retried-late.md): A shard stayed down long after its stores were mended.
 - [flipped-bit-on-half-full-disk](bugs/flipped-bit-on-half-full-disk.md): On disks that were over half full, the scrub's findings stopped the shard.
 - [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exited if a full disk showed only at the sync.
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-followers-refuse-new-leader](bugs/full-followers-refuse-new-leader.md): With two nearly full disks, a new leader left its shard with no service.
+- [full-node-keeps-moved-space](bugs/full-node-keeps-moved-space.md): A full node never got back the space of replicas that had moved away.
 - [heads-and-values-damaged](bugs/heads-and-values-damaged.md): One damaged head, and damaged values on the other two replicas, stopped the shard.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [heads-damaged-on-every-replica](bugs/heads-damaged-on-every-replica.md): One flipped bit in another head on each replica stopped the shard.
 - [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
 - [inodes-run-out](bugs/inodes-run-out.md): A disk without free inodes went unnoticed, stopped reads, and ended every node.
 - [intact-contents-deleted-behind-damage](bugs/intact-contents-deleted-behind-damage.md): A repair deleted the last intact copy of contents that lay behind a damaged neighbour.
+- [interrupted-copy-escapes-retention](bugs/interrupted-copy-escapes-retention.md): What an interrupted copy had brought escaped the retention.
+- [large-log-slows-every-commit](bugs/large-log-slows-every-commit.md): Commits slowed down as the log grew.
 - [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged value in a shard's last store makes a salvage take nothing.
 - [late-enospc-leaves-a-hole](bugs/late-enospc-leaves-a-hole.md): A full disk that was reported at a later write left a hole in a table.
 - [lenders-silence-taken-for-proof](bugs/lenders-silence-taken-for-proof.md): Four more ways to borrow could lose the record of a closed ID.
@@ -838,6 +966,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [prefix-displaces-readable-copy](bugs/prefix-displaces-readable-copy.md): A salvage that ended before a damaged record displaced a readable copy.
 - [put-off-compaction-keeps-its-space](bugs/put-off-compaction-keeps-its-space.md): A compaction that found no room kept the space of its table.
 - [reads-hang-on-leader-without-anchors](bugs/reads-hang-on-leader-without-anchors.md): A quiet leader that had lost its anchors kept the lead, and answered no read.
+- [rebuild-after-cut-restore-drops-commit](bugs/rebuild-after-cut-restore-drops-commit.md): After a restore that had cut its source, a rebuild dropped a confirmed commit, and its ID was signed `closed`.
 - [rebuild-of-a-parent-misses-a-refusal](bugs/rebuild-of-a-parent-misses-a-refusal.md): A rebuild after a split could commit an ID that was closed.
 - [reclaim-hangs-on-damaged-table](bugs/reclaim-hangs-on-damaged-table.md): Reclaiming space never ended once a compaction had met a damaged table.
 - [repair-deletes-contents-that-its-log-has](bugs/repair-deletes-contents-that-its-log-has.md): A repair deleted the log that had the last copy of some contents.
@@ -856,6 +985,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [split-strands-last-intact-copy](bugs/split-strands-last-intact-copy.md): A split stranded the last intact copy of some contents in the parent.
 - [storeless-child-is-empty](bugs/storeless-child-is-empty.md): A salvage gave a child without stores an empty part.
 - [strict-status-passes-before-last-copy-is-fetched](bugs/strict-status-passes-before-last-copy-is-fetched.md): `status --strict` passed while a node had the last copy of some contents.
+- [tables-never-merge](bugs/tables-never-merge.md): A store kept a small file or two for every checkpoint.
 - [undone-bit-gives-wrong-head](bugs/undone-bit-gives-wrong-head.md): Damage that passed for a flipped bit gave an object a wrong head.
 - [unreadable-contents-say-no-leader](bugs/unreadable-contents-say-no-leader.md): A read of contents that no replica had never ended, and was told that the shard had no leader.
 
@@ -893,10 +1023,16 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
 - [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
+- [readmission-leaves-replace-token-valid](bugs/readmission-leaves-replace-token-valid.md): A readmission left a replacing token valid.
+- [refused-enroll-changes-access](bugs/refused-enroll-changes-access.md): `enroll` exited 1 after it had widened access.
 - [rejoined-name-is-not-told](bugs/rejoined-name-is-not-told.md): A name that joined again after a restore was not told of the loss.
+- [replacement-takes-later-rights-away](bugs/replacement-takes-later-rights-away.md): A replacement took away the rights that its name had gained since the token was made.
 - [restore-during-ca-replacement](bugs/restore-during-ca-replacement.md): A restore during a replacement of the CA shut out the joined appliances.
 - [restore-revives-retired-ca](bugs/restore-revives-retired-ca.md): A restore brought back a CA that had been retired.
+- [retire-shuts-out-replaced-appliance](bugs/retire-shuts-out-replaced-appliance.md): `keys ca retire` shut out each replaced appliance that was off.
 - [revocations-run-out-of-room](bugs/revocations-run-out-of-room.md): A full map left a stolen appliance in.
+- [revoke-misses-racing-replacement](bugs/revoke-misses-racing-replacement.md): `revoke` exited 0 and revoked nothing, if a replacing join overtook it.
+- [revoked-key-is-certified-again](bugs/revoked-key-is-certified-again.md): A revoked or replaced key was certified again.
 - [token-takes-unregistered-name](bugs/token-takes-unregistered-name.md): A token's holder can take a name that the cluster has never heard of.
 
 ## `shared/transport`

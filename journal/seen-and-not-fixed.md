@@ -1,12 +1,18 @@
 # Seen, and without a test
 
-Independent use of 0.6 showed these. None lost a commit or gave a wrong verdict. Each still needs a fix, or a test that is expected to fail.
+Independent testing showed these, or a fix left them. None lost a commit or gave a wrong verdict. Each still needs a fix, or a test that is expected to fail.
 
 | What | How to see it | What we know |
 |---|---|---|
 | A repaired replica keeps about 85 MB too much | A damaged store on a small disk, once in five runs | It did not show in 12 more runs, with 170 MiB on disks of 300 to 600, four of them with a kill. A copy that starts again leaves nothing behind. It may have been [the files that compactions left open](bugs/put-off-compaction-keeps-its-space.md). |
 | A paused leader is sometimes replaced after 1.4 to 1.9 s | On three idle nodes, pause each leader for 3 s, 2 s after the last pause has ended. [It showed in 5 of 38.](promises-of-0.6.md#what-it-found) | With 8 s between the pauses, all 20 took under 0.5 s. The host was busy, and the cause is not traced. |
 | A commit reaches 60,000 watchers later than in 0.5 | [Run `benchmarks/watchers`.](figures-of-0.6.md#before-the-final-code) | A delivery takes 17% more of the nodes' CPU. The cause is not traced. |
+| A running write passes the `reconcile` of a stand-in directory, outside Linux or under another root | Move the state directory aside, run `reconcile`, and move it back. | [The lock that finds such a write](proof-that-an-open-has-ended.md) needs Linux, and one root for both processes. |
+| A store keeps contents past the retention | Interrupt a copy under release 0.6, and upgrade. | [New copies are mended](bugs/interrupted-copy-escapes-retention.md). Replacing the replica mends an old one. |
+| `quota`, `retention` and `token create` exit 1 though the change may be made | Let one time out. | The commands that change the register exit 4. |
+| A backup, or a running archiver, waits for ever for its own directory | Hang that mount. | [Only the record, and an archive that is being read, have a limit.](bugs/silent-place-stops-admins.md) |
+| An admin's `watch` ends at a node that waits for `restore --fetch` | Start such a node at an address of the profile. | [Other callers go on.](bugs/fetching-node-ends-watches.md) |
+| A write ends as `unknown`, with "intents.log.tmp: file exists" or "in use by another process" | Each showed once, in recorded rounds on a heavily overloaded host, where state directories were shared and replaced. | Neither is traced. |
 
 ## Why a run of CI failed
 

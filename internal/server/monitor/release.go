@@ -3,7 +3,7 @@ package monitor
 import "runtime/debug"
 
 // releaseNumber is the newest heading of CHANGELOG.md.
-const releaseNumber = "0.6"
+const releaseNumber = "0.7"
 
 // build is set by the linker, in packaging/build.sh and the Dockerfile.
 var build string
