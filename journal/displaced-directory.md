@@ -16,6 +16,7 @@ An install exchanged the directory, deleted the old one, and kept a copy that it
 The new tree is made under the name at which the old one is to stay, so one exchange does both, and no crash falls between them. Whatever has that name is judged when it is needed.
 A version's directory still has its copy too, since a container may write to the displaced one. The factory's has none, so an agent that is not root no longer fails at copying root's files.
 
+The first build went by the inode alone. But a disk that is restored by copying may give that number to the trial's directory, which would then pass for the factory's. So the record has the time of birth too.
 If a snapshot by copying changes the inodes, and the factory's directory has changed too, the agent has no way back after a restart.
 
 ## Mounts

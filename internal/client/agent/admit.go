@@ -300,15 +300,15 @@ func (s *state) lacksFormer() bool {
 
 // fileRead ends a readFile.
 type fileRead struct {
-	err   error
-	sum   ledgerlock.Hash
-	inode uint64 // This is 0 unless it is a directory.
+	err       error
+	sum       ledgerlock.Hash
+	directory directoryID // This is zero for a file.
 }
 
 // With a link to test, anything that works now is better than nothing, even no file. What the file holds after a loss may be a lost version.
 func (e fileRead) happen(m *machine) {
 	c := &m.admission.candidate
-	c.former = entry{Contents: e.sum, Status: good, Inode: e.inode}
+	c.former = entry{Contents: e.sum, Status: good, Directory: e.directory}
 	switch {
 	case e.err != nil:
 		m.failCandidate(stepWrite, fmt.Errorf("%s was not installed: %w", c.name(), e.err))

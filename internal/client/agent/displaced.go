@@ -23,6 +23,14 @@ func (t *target) displaced() string {
 	return filepath.Join(filepath.Dir(t.path), t.temporary()+"-displaced")
 }
 
+// directoryID names a directory wherever it is moved. A disk that is restored by copying gives the inode to another, which is born later.
+type directoryID struct {
+	Inode uint64 `json:"inode"`
+	Born  int64  `json:"born_ns,omitzero"` // This is 0 if the file system does not tell.
+}
+
+func (id directoryID) IsZero() bool { return id == directoryID{} }
+
 // likeness says how well a directory stands for an entry.
 type likeness int
 
@@ -46,11 +54,7 @@ func likenessOf(dir string, e *entry) likeness {
 
 // isOriginal reports whether a directory is the very one that the agent found before its first version. The entry may be nil.
 func isOriginal(dir string, e *entry) bool {
-	if e == nil || e.Inode == 0 {
-		return false
-	}
-	info, err := os.Lstat(dir)
-	return err == nil && info.IsDir() && inodeOf(info) == e.Inode
+	return e != nil && !e.Directory.IsZero() && identifyDirectory(dir) == e.Directory
 }
 
 // errOriginalGone ends a write of the directory that the agent first found, if that has been removed and can't be made again.
@@ -92,7 +96,7 @@ func (t *target) writeGood(contents []byte, e *entry, reached func(step string))
 	switch inPlace, aside := likenessOf(t.path, e), likenessOf(t.displaced(), e); {
 	case aside > unlike && aside >= inPlace:
 		return t.bringBack()
-	case e.Inode != 0 && inPlace > unlike:
+	case !e.Directory.IsZero() && inPlace > unlike:
 		return t.disk.sync(host.DirAt(filepath.Dir(t.path)))
 	case checkRestorable(contents) != nil:
 		return errOriginalGone

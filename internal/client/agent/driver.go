@@ -300,7 +300,7 @@ func (d *driver) readFormer() fileRead {
 	switch {
 	case err != nil || sum.IsZero():
 	case d.IsDir:
-		read.inode = inodeOf(d.target.seen)
+		read.directory = identifyDirectory(d.target.path)
 	case !d.target.canRestore(contents):
 		return fileRead{err: fmt.Errorf("the agent could not go back to what %s holds, since that is more than a version can hold: move it aside", d.File)}
 	}

@@ -273,7 +273,7 @@ func (m *machine) forgetContents() {
 // copies lists the contents that must lie beside the file, so that a later process can put it right without the cluster.
 func (s *state) copies() (sums []ledgerlock.Hash) {
 	add := func(e *entry) {
-		if s.has(e) && e.Inode == 0 && !slices.Contains(sums, e.Contents) {
+		if s.has(e) && e.Directory.IsZero() && !slices.Contains(sums, e.Contents) {
 			sums = append(sums, e.Contents)
 		}
 	}

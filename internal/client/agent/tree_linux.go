@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,7 +22,19 @@ func ownerOf(info fs.FileInfo) owner {
 	return owner{int(stat.Uid), int(stat.Gid)}
 }
 
-func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+// identifyDirectory returns zero if there is no directory at a path.
+func identifyDirectory(path string) directoryID {
+	var stat unix.Stat_t
+	if unix.Lstat(path, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFDIR {
+		return directoryID{}
+	}
+	id := directoryID{Inode: stat.Ino}
+	var more unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &more) == nil && more.Mask&unix.STATX_BTIME != 0 {
+		id.Born = time.Unix(more.Btime.Sec, int64(more.Btime.Nsec)).UnixNano()
+	}
+	return id
+}
 
 // readMounts reads each mount namespace once. A process that ends meanwhile has no mounts.
 func readMounts() (all []mount) {
@@ -73,7 +86,7 @@ func makeBallast(path string) {
 		return
 	}
 	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		_ = unix.Fallocate(int(f.Fd()), 0, 0, min(most, int64(system.Bavail)*int64(system.Bsize)/4))
+		_ = unix.Fallocate(int(f.Fd()), 0, 0, min(most, int64(system.Bavail*uint64(system.Bsize)/4)))
 		_ = f.Close()
 	}
 }

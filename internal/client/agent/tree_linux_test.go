@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -350,4 +351,22 @@ func TestAFullBtrfsDoesNotStopGoingBack(t *testing.T) {
 	d.give(t, 2, "bad")
 	must.Do(d.write(t.Context(), writeFile{entry: *d.state.lastGood()}).err)
 	must.Equal(t, string(must.Get(os.ReadFile(d.File))), "good")
+}
+
+func TestADirectoryThatGetsTheOriginalsInodeIsNotTakenForIt(t *testing.T) {
+	dir := t.TempDir()
+	e := &entry{Directory: identifyDirectory(dir)}
+	if e.Directory.Born == 0 {
+		t.Skip("this file system does not tell when a directory was made")
+	}
+	must.Equal(t, isOriginal(dir, e), true)
+	e.Directory.Born--
+	must.Equal(t, isOriginal(dir, e), false)
+}
+
+func TestTheModesFileMayOpenUpAFileWithTheDefaultMode(t *testing.T) {
+	source, kept := t.TempDir(), t.TempDir()
+	must.Do(errors.Join(os.WriteFile(source+"/main", []byte("x"), 0o644), os.WriteFile(source+"/"+envelope.ModesFile, []byte("0644 main\n"), 0o644)))
+	must.Do(errors.Join(os.Chmod(kept, 0o755), os.WriteFile(kept+"/main", nil, 0o600)))
+	known.Issue(t, "first-bundle-refuses-stated-default-mode", checkStaysClosed(kept, must.Get(envelope.Pack(source))))
 }

@@ -15,9 +15,9 @@ func checkTrees() error {
 	return errors.New("--dir needs Linux, where two directories can be exchanged in one step")
 }
 
-func ownerOf(fs.FileInfo) owner     { return owner{} }
-func inodeOf(fs.FileInfo) uint64    { return 0 }
-func readMounts() []mount           { return nil }
-func exchange(string, string) error { return checkTrees() }
-func isMountPoint(string) bool      { return false }
-func makeBallast(string)            {}
+func ownerOf(fs.FileInfo) owner            { return owner{} }
+func identifyDirectory(string) directoryID { return directoryID{} }
+func readMounts() []mount                  { return nil }
+func exchange(string, string) error        { return checkTrees() }
+func isMountPoint(string) bool             { return false }
+func makeBallast(string)                   {}

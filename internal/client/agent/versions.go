@@ -52,8 +52,8 @@ type entry struct {
 	// Contents is their SHA-256. Zero stands for no file in version 0, and for unknown contents in any other.
 	Contents ledgerlock.Hash `json:"contents_sha256"`
 	Status   status          `json:"status,omitzero"`
-	// Inode is that of the directory which version 0 stands for, until a version has passed. It needs no copy. Otherwise this is 0.
-	Inode uint64 `json:"inode,omitzero"`
+	// Directory is the one that version 0 stands for, until a version has passed. It needs no copy. Otherwise this is zero.
+	Directory directoryID `json:"directory,omitzero"`
 	// Doubted means that the agent has heard of a loss, and the cluster has not said since that it has this version.
 	Doubted bool `json:"doubted,omitzero"`
 	// Within was ConfirmWithin when the version's trial began. It is 0 once the version is good.
@@ -192,7 +192,7 @@ func (r *record) pass() {
 	e := r.trial()
 	e.Status, e.Within, e.Setback = good, 0, setback{}
 	passed := e.version
-	r.Versions[0].Inode = 0 // That directory goes now, and another may get its number.
+	r.Versions[0].Directory = directoryID{} // That directory goes now.
 	r.remove(func(e entry) bool { return e.Status == rejected && passed.isAfter(e.version) })
 	r.keepLast(maxPassed, good, lost)
 	r.Runs, r.Waits = 0, 0

@@ -32,6 +32,8 @@ type volatileDisk struct {
 	exchanges [][2]string // These have not been synced.
 }
 
+func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
 func (d *volatileDisk) mounts() []mount { return nil }
 
 func (d *volatileDisk) flush(f *os.File) error {
