@@ -232,7 +232,7 @@ func (f *fleetFacts) finishRollout(c cluster) {
 	eventually(c.t, "the hold has ended", func() bool { return !c.admin().run(ok, "get", "store/a3/status").said("held") })
 	c.admin().run(ok, "delete", "store/a0/config") // It never returns, and would count as silent.
 	f.rollOut(c, ok, "--waves", "3,100%", "--max-failed", "1").reports(map[string]any{"committed": 4, "earlier": 3})
-	sites["a3"].ran("2=fine")
+	sites["a3"].ran("1=old 2=fine") // A release runs the hook.
 	sites["a2"].fileHolds("old")
 	for _, name := range []string{"a1", "a2"} {
 		sites[name].commit("last")

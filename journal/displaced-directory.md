@@ -19,6 +19,8 @@ A version's directory still has its copy too, since a container may write to the
 The first build went by the inode alone. But a disk that is restored by copying may give that number to the trial's directory, which would then pass for the factory's. So the record has the time of birth too.
 If a snapshot by copying changes the inodes, and the factory's directory has changed too, the agent has no way back after a restart.
 
+The agent still refuses a first start on a directory that is larger than a bundle. Without that, a slip in `--dir` deleted a database once the first version had passed.
+
 ## Mounts
 
 A mount's root in `mountinfo` follows a rename. So any mount whose root has the agent's hidden name shows a former directory, and the agent needs no memory of earlier ones.

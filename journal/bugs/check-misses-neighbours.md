@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The agent went on without what it could not copy.
 
-**Fix.** It mounts that into the copy, read-only. If it may not mount, the check fails. See [the decision](../checks-view.md).
+**Fix.** It mounts that into the copy, read-only but for files of over 1 MiB. If it may not mount, the check fails. See [the decision](../checks-view.md).
 
-**Test.** `agent.TestWhatTheCopyLacksIsLentReadOnly`, `agent.TestACopyThatLacksANeighbourFailsTheCheck`.
+**Test.** `agent.TestWhatTheCopyLacksIsLent`, `agent.TestACopyThatLacksANeighbourFailsTheCheck`.
 
 **Cost.** An agent that may not mount fails every version while the directory has over 5,000 entries or 16 MiB.

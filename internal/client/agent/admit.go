@@ -158,6 +158,9 @@ func (m *machine) advanceCandidate() {
 	if c.stage > scheduling && m.awaitsWindow() {
 		c.stage = scheduling
 	}
+	if c.stage > rereading && m.runsCommand() { // The command may take minutes.
+		c.stage = rereading
+	}
 	for c.Version > 0 && !m.keeper.held && m.passesStage() {
 		c.stage++
 	}

@@ -107,6 +107,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer d.records.close()
+	d.records.client = c.Profile.Credentials.Identity.Name
 	if c.ConfirmWithin > 0 && host.InMemory(d.records.path) && !host.InMemory(filepath.Dir(d.File)) {
 		return fmt.Errorf("a reboot would empty the state directory %s and keep %s, so the agent could not go back from a change that cuts it off: "+
 			"put --state on the file's own file system", c.StateDir, d.File)
@@ -121,6 +122,11 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	if err := d.target.checkReplaceable(); err != nil {
 		return fmt.Errorf("cannot ever replace %s: %w", d.File, err)
+	}
+	if c.IsDir && start.record.wanted() == nil && !start.record.installs() {
+		if err := checkFitsBundle(d.File); err != nil {
+			return err
+		}
 	}
 
 	// Its proofs are its own. A loss that it passes must still reach an application that shares the state directory.

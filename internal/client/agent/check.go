@@ -16,8 +16,14 @@ import (
 type view struct {
 	// The new contents at staged stand at path too. Nothing need be there yet.
 	staged, path string
-	// lent has the real files and directories that stand, read-only, at their empty places in the copy. It is keyed by those places.
-	lent map[string]string
+	lent         []loan
+}
+
+// loan is a real file or directory that stands at its empty place in the copy.
+type loan struct {
+	real, place string
+	// writable is only for a large file. That is most often a log, which the check opens as its program would.
+	writable bool
 }
 
 // errDisturbed ends a check whose mount may have gone, since the file has been replaced under it. It is no failure.
@@ -80,7 +86,7 @@ func (d *driver) stage(contents []byte) (*view, error) {
 		return nil, err
 	}
 	defer root.Close()
-	c := &neighbours{root: root, mayLend: d.mayMount, copies: map[string]string{}, lent: map[string]string{}}
+	c := &neighbours{root: root, mayLend: d.mayMount, copies: map[string]string{}}
 	c.state, _ = filepath.EvalSymlinks(d.StateDir) // A state directory that is not there needs no leaving out.
 	name, err := c.stage(t, contents)
 	if err != nil {
@@ -89,7 +95,9 @@ func (d *driver) stage(contents []byte) (*view, error) {
 	return &view{filepath.Join(root.Name(), name), t.path, c.lent}, root.Chmod(".", folderMode)
 }
 
-func (t *target) checkFolder() string { return t.folder() + "-check" }
+const checkSuffix = "-check"
+
+func (t *target) checkFolder() string { return t.folder() + checkSuffix }
 
 func (t *target) emptyCheckFolder() (*os.Root, error) {
 	if err := vacate(t.checkFolder()); err != nil {

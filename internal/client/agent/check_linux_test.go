@@ -30,6 +30,7 @@ func TestWhatRootLeavesStopsNoCheckOrChangeOfTheUser(t *testing.T) {
 	tree := must.Get(findTarget("tree"))
 	tree.isDir = true
 	must.Do(errors.Join(os.MkdirAll("tree/roots/entry", 0o755), os.Chown("tree", user, -1)))
+	must.Do(os.Mkdir("closed", 0o700))
 
 	runtime.LockOSThread() // Only this thread is the user's.
 	defer runtime.UnlockOSThread()
@@ -44,6 +45,9 @@ func TestWhatRootLeavesStopsNoCheckOrChangeOfTheUser(t *testing.T) {
 	must.Do(os.Chmod(a.target.checkFolder()+"/read-only", 0o500))
 	must.Do(must.Get(a.target.emptyCheckFolder()).Close())
 	must.Equal(t, len(must.Get(os.ReadDir(a.target.checkFolder()))), 0)
+	a.target.access = nil
+	staged := must.Get(a.stage(nil)).staged
+	must.Equal(t, must.Get(os.Readlink(filepath.Dir(staged)+"/closed")), home+"/closed") // A check under sudo finds its files.
 	for _, text := range []string{"one", "two"} {
 		must.Do(tree.replace(bundleOf(text), func(string) {}))
 		must.Equal(t, string(must.Get(readTree("tree"))), string(bundleOf(text)))
@@ -74,7 +78,7 @@ func TestTheCheckSeesTheNewFileAtTheRealPath(t *testing.T) {
 	}
 }
 
-func TestWhatTheCopyLacksIsLentReadOnly(t *testing.T) {
+func TestWhatTheCopyLacksIsLent(t *testing.T) {
 	d, all := withNeighbours(t)
 	d.mustMount(t)
 	dir := filepath.Dir(d.File)
@@ -83,7 +87,7 @@ func TestWhatTheCopyLacksIsLentReadOnly(t *testing.T) {
 		must.Do(os.Link(dir+"/beside", fmt.Sprint(dir, "/conf.d/", i)))
 	}
 	before := all()
-	d.Check = `cd "$(dirname "$1")"; test "$(head -c 1 large; cat conf.d/*.conf conf.d/4999 conf.d/relative)" = LbaN && ! rm conf.d/below.conf && ! cp beside large`
+	d.Check = `cd "$(dirname "$1")"; test "$(head -c 1 large; cat conf.d/*.conf conf.d/4999 conf.d/relative)" = LbaN && ! rm conf.d/below.conf && : >>large`
 	must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
 	must.Equal(t, all(), before)
 }

@@ -21,12 +21,13 @@ import (
 // Anyone may list it, since a service that walks its directory may give up at a folder that it can't enter. So a copy has
 // the file's own access, and a name that says nothing of its contents. It is known by its SHA-256.
 const (
-	copyPrefix = "copy-"
-	folderMode = 0o755
+	copyPrefix   = "copy-"
+	folderMode   = 0o755
+	folderSuffix = "-recovery"
 )
 
 func (t *target) folder() string {
-	return filepath.Join(filepath.Dir(t.path), fmt.Sprintf(".ledgerlock-%.8x-recovery", sha256.Sum256([]byte(filepath.Base(t.path)))))
+	return filepath.Join(filepath.Dir(t.path), fmt.Sprintf(".ledgerlock-%.8x%s", sha256.Sum256([]byte(filepath.Base(t.path))), folderSuffix))
 }
 
 // heldCopy is where "local hold" leaves its copy. That is not in the folder, since the command can't know which user the agent runs as.

@@ -4,12 +4,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -36,18 +38,21 @@ type likeness int
 
 const (
 	unlike likeness = iota
+	sameID          // This counts for less than the contents, since a file system may give an ID again.
 	sameContents
-	sameInode
+	sameBoth
 )
 
 // likenessOf takes a nil entry too.
 func likenessOf(dir string, e *entry) likeness {
-	if e == nil {
-		return unlike
-	} else if isOriginal(dir, e) {
-		return sameInode
-	} else if tree, err := readTree(dir); err == nil && sha256.Sum256(tree) == e.Contents {
+	tree, err := readTree(dir)
+	switch hasContents := e != nil && err == nil && sha256.Sum256(tree) == e.Contents; {
+	case hasContents && isOriginal(dir, e):
+		return sameBoth
+	case hasContents:
 		return sameContents
+	case isOriginal(dir, e):
+		return sameID
 	}
 	return unlike
 }
@@ -106,7 +111,7 @@ func (t *target) writeGood(contents []byte, e *entry, reached func(step string))
 
 // bringBack puts the displaced directory in its place again, and removes the one that was there.
 func (t *target) bringBack() error {
-	if err := checkMounts(t.path); err != nil {
+	if err := errors.Join(checkMounts(t.path), t.giveAccess(t.displaced())); err != nil {
 		return err
 	}
 	if err := t.disk.exchange(t.displaced(), t.path); err != nil {
@@ -118,6 +123,42 @@ func (t *target) bringBack() error {
 	}
 	_ = t.discard(t.displaced()) // The next tidy meets any error.
 	return nil
+}
+
+// giveAccess gives a directory the access that the kept one has now, since that may have been closed meanwhile.
+func (t *target) giveAccess(dir string) error {
+	if t.access == nil {
+		return nil
+	}
+	beside, err := os.OpenRoot(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	defer beside.Close()
+	f, err := beside.Open(filepath.Base(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(t.access.ApplyToOpen(f), f.Sync(), f.Close())
+}
+
+// checkFitsBundle refuses a directory that no version could hold. That is most likely the wrong one, such as a database's.
+func checkFitsBundle(dir string) error {
+	var entries, size int64
+	return filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
+		if err != nil || path == dir {
+			return nil // Reading the directory meets any error.
+		}
+		if info, err := e.Info(); err == nil && info.Mode().IsRegular() {
+			size += info.Size()
+		}
+		entries++
+		if entries > envelope.MaxEntries || size > envelope.MaxSize {
+			return fmt.Errorf("the agent would remove all that is in %s, and that is more than a version can hold, which is %d bytes in %d files and directories: "+
+				"move what is not configuration elsewhere", dir, envelope.MaxSize, envelope.MaxEntries)
+		}
+		return nil
+	})
 }
 
 // discard frees the name of a directory that the agent no longer needs. One that a mount still shows is only moved aside.

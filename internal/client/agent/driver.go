@@ -360,7 +360,10 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 
 func (d *driver) runHook(ctx context.Context, e entry) hookEnded {
 	given := d.target.seen
-	err := d.runCommand(ctx, d.hookRunner, command{Cmd: shell(d.Hook)}, Version{d.Object, d.File, e.version})
+	var err error
+	if d.Hook != "" { // An agent with no commands needs no shell.
+		err = d.runCommand(ctx, d.hookRunner, command{Cmd: shell(d.Hook)}, Version{d.Object, d.File, e.version})
+	}
 	if err == nil && d.IsDir {
 		err = d.awaitUnshown()
 	}

@@ -132,7 +132,7 @@ func (m *machine) cleared(mayReplace bool) {
 // the candidate can make the agent write the record's older version over it.
 func (m *machine) believeFile() {
 	c, w := &m.admission.candidate, m.wanted()
-	if w != nil && !m.has(w) && !m.mirrored && m.keeper.file == c.Contents {
+	if w != nil && !m.has(w) && !m.mirrored && m.keeper.file == c.Contents && !m.refuses() {
 		m.note("%s holds %s already, so the agent's record is out of date", m.path, c.name())
 		m.startAfresh()
 	}

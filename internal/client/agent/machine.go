@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 )
 
 // step makes every decision of the agent. It does no I/O, reads no clock, and knows contents only by their SHA-256.
@@ -159,11 +160,11 @@ func (e *started) happen(m *machine) {
 	m.resumeFile(e.look)
 }
 
-// save asks for a save if one is due, and reports whether it has. A record that names neither a version nor a policy is not worth one.
+// save asks for a save if one is due, and reports whether it has. A record that names neither a version nor an approval is not worth one.
 func (m *machine) save() bool {
 	copies := m.copies()
 	changed := !m.equal(&m.saved) || !slices.Equal(copies, m.savedCopies)
-	if !changed && (!m.mustSave || m.running[savePause]) || m.wanted() == nil && !m.installs() && m.Trust.Rule.Policy == 0 {
+	if !changed && (!m.mustSave || m.running[savePause]) || m.wanted() == nil && !m.installs() && m.Trust == (approval.Memory{Roots: m.Trust.Roots}) {
 		return false
 	}
 	isCurrent := m.wanted() == nil || m.has(m.wanted()) || m.installs() || len(copies) > 0

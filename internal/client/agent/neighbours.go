@@ -18,7 +18,8 @@ import (
 // path with ".." finds what the program will. Each copy has its original's access, so the check may run as the program's user.
 
 // The copies of a file's neighbours have at most so many entries and bytes. The nearest come first.
-const maxNeighbours, maxNeighbourBytes = 5000, 16 << 20
+// Large files have as many bytes again, so that they crowd out no small one.
+const maxNeighbours, maxNeighbourBytes, largeFile = 5000, 16 << 20, 1 << 20
 
 // maxListed bounds the entries of a directory that can't be lent as a whole: the file's own, or one above it.
 const maxListed = 20_000
@@ -27,17 +28,17 @@ var errTooLarge = fmt.Errorf("the copy has room for %d entries and %d MiB", maxN
 
 // neighbours makes the check's copy, breadth first. Its paths within the root have no leading slash.
 type neighbours struct {
-	root       *os.Root
-	own, state string            // These are the real paths of the file's directory, and of the state directory, which is left out.
-	copies     map[string]string // This has the path within the root for each real one that has been copied.
-	queue      []string          // These real directories have been made, and are still empty.
-	entries    int
-	size       int64
+	root            *os.Root
+	own, state      string            // These are the real paths of the file's directory, and of the state directory, which is left out.
+	copies          map[string]string // This has the path within the root for each real one that has been copied.
+	queue           []string          // These real directories have been made, and are still empty.
+	entries         int
+	size, largeSize int64
 	// originals pairs each copy that is to get its original's access with that original, from the top down.
 	originals [][2]string
 
 	mayLend bool
-	lent    map[string]string // This is the view's.
+	lent    []loan // This is the view's.
 }
 
 // stage writes the new contents, and all that lies around them. It returns their path within the root.
@@ -92,7 +93,7 @@ func (c *neighbours) stageFile(name string, contents []byte, access *host.Access
 	return nil
 }
 
-// list returns a directory's entries but the agents' own. One that the agent's user can't list has none, as for a wildcard in the check.
+// list returns a directory's entries but the agents' own. One above the file that the agent's user can't list has none.
 func list(dir string) ([]fs.DirEntry, error) {
 	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
@@ -130,7 +131,7 @@ func (c *neighbours) copyEntries(dir, except string) error {
 	case err != nil:
 		return err
 	case dir != c.own && c.entries+len(entries) > maxNeighbours:
-		return c.lend(dir, c.copies[dir], errTooLarge)
+		return c.lend(loan{dir, c.copies[dir], false}, errTooLarge)
 	case len(entries) > maxListed:
 		return fmt.Errorf("%s has more than %d entries", dir, maxListed)
 	}
@@ -147,6 +148,9 @@ func (c *neighbours) copyEntries(dir, except string) error {
 
 // copy follows a link that leads out of the file's directory. Any other comes to lead to a copy.
 func (c *neighbours) copy(from, to string, isLink bool) error {
+	if isUnreadable(from) { // The check meets the same refusal, unless it has more rights, as under sudo.
+		return c.root.Symlink(from, to)
+	}
 	real := from
 	if isLink {
 		var err error
@@ -179,33 +183,47 @@ func (c *neighbours) copy(from, to string, isLink bool) error {
 	return c.copyFile(real, to, info)
 }
 
+// isUnreadable reports whether the agent's user is refused a file or a directory.
+func isUnreadable(path string) bool {
+	info, err := os.Stat(path)
+	if err == nil && (info.IsDir() || info.Mode().IsRegular()) {
+		var f *os.File
+		if f, err = os.OpenFile(path, os.O_RDONLY|noWaiting, 0); err == nil {
+			_ = f.Close() // Nothing was written.
+		}
+	}
+	return errors.Is(err, fs.ErrPermission)
+}
+
 func (c *neighbours) copyFile(real, to string, info fs.FileInfo) error {
 	var data []byte
-	err := errTooLarge
-	if c.entries <= maxNeighbours && c.size+info.Size() <= maxNeighbourBytes {
+	err, used, isLarge := errTooLarge, &c.size, info.Size() > largeFile
+	if isLarge {
+		used = &c.largeSize
+	}
+	if c.entries <= maxNeighbours && *used+info.Size() <= maxNeighbourBytes {
 		data, err = readAtMost(os.OpenFile, real, info.Size())
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case errors.Is(err, fs.ErrPermission): // The check has the agent's rights, and meets the same refusal.
-		return c.root.WriteFile(to, nil, 0)
 	case err == nil:
-		c.size += info.Size()
+		*used += info.Size()
 		err = c.root.WriteFile(to, data, 0o600|info.Mode()&0o100)
 	}
 	if err == nil {
 		return nil
 	}
-	return errors.Join(c.lend(real, to, err), c.root.WriteFile(to, nil, 0o600))
+	return errors.Join(c.lend(loan{real, to, isLarge}, err), c.root.WriteFile(to, nil, 0o600))
 }
 
 // lend has a real file or directory mounted in the place of its copy. Without that, a wildcard could match nothing, and pass a bad version.
-func (c *neighbours) lend(real, to string, why error) error {
+func (c *neighbours) lend(l loan, why error) error {
 	if !c.mayLend {
-		return fmt.Errorf("it would lack %s (%w): give the file a directory of its own, or let the agent mount", real, why)
+		return fmt.Errorf("it would lack %s (%w): give the file a directory of its own, or let the agent mount", l.real, why)
 	}
-	c.lent[filepath.Join(c.root.Name(), to)] = real
+	l.place = filepath.Join(c.root.Name(), l.place)
+	c.lent = append(c.lent, l)
 	return nil
 }
 

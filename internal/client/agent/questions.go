@@ -118,12 +118,12 @@ func (s *state) nextQuestion() question {
 	case s.toReview() != nil:
 		return about(askApproval, s.toReview(), fetchTimeout)
 	}
-	switch c.stage {
-	case connecting:
+	switch {
+	case c.stage == connecting:
 		return about(askConnect, &c.entry, min(s.within, askTimeout))
-	case rereading:
+	case c.stage == rereading && !s.runsCommand():
 		return about(askHead, &c.entry, askTimeout)
-	case vetting:
+	case c.stage == vetting:
 		return about(askReverted, &c.entry, fetchTimeout)
 	}
 	return question{}

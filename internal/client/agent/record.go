@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -29,6 +30,8 @@ type stored struct {
 	Cluster string `json:"cluster"`
 	Object  string `json:"object"`
 	File    string `json:"file"`
+	// Client is the name in the agent's profile. Releases up to 0.6 wrote none.
+	Client string `json:"client,omitzero"`
 	version
 	Contents ledgerlock.Hash `json:"contents_sha256"`
 	// Serial grows with each save, so it tells whether the record or its mirror is the newer. Releases before 0.5 wrote none.
@@ -51,6 +54,7 @@ var errDamaged = errors.New("the agent's record is damaged")
 type records struct {
 	path            string
 	cluster, object string
+	client          string
 	kept            *target           // Its recovery folder has the copies and the mirror.
 	serial          uint64            // This is the highest that has been read or written.
 	copied          []ledgerlock.Hash // The last save has made these copies durable.
@@ -125,34 +129,47 @@ func (r *records) file() string { return filepath.Join(r.path, recordName) }
 
 func (r *records) oldCopy() string { return filepath.Join(r.path, oldCopyName) }
 
-// load returns the newer of the record and its mirror, and whether the mirror has it. It returns the zero record if there is
-// neither, or if the file is new to this object. A record with no serial knew nothing of a mirror that it may have left behind.
+// load returns the newer of the record and its mirror, and whether there is a mirror, so that the file can hold no later version.
+// It returns no versions if there is neither, or if the file is new to this object. A record with no serial knew nothing of a mirror that it may have left behind.
 func (r *records) load() (_ record, mirrored bool, _ error) {
 	s, err := readRecord(r.file())
 	mirror := r.kept.loadMirror()
 	r.serial = max(r.serial, s.Serial, mirror.Serial)
-	if isMissing := s.Format == 0; mirror.Serial > s.Serial && (s.Serial > 0 || isMissing) && (err == nil || errors.Is(err, errDamaged)) {
-		s, err = mirror, nil
-		s.Done = s.Done && !isMissing // The hook runs again after any loss of the state directory.
+	trust := r.trustOf(s)
+	if s.Format == 0 || mirror.Object == r.object {
+		trust = trust.Joined(r.trustOf(mirror))
 	}
-	if err != nil || s.Object != r.object {
-		return record{}, false, err
-	} else if s.Cluster != r.cluster { // Approvals don't depend on the cluster.
-		return record{Trust: s.Trust}, false, nil
+	if mirror.Object != r.object || mirror.Cluster != r.cluster || mirror.Client != "" && mirror.Client != r.client {
+		mirror = stored{} // It has come with a copy of another appliance's files.
+	}
+	if isMissing := s.Format == 0; mirror.Serial > s.Serial && (s.Serial > 0 || isMissing) && (err == nil || errors.Is(err, errDamaged)) {
+		mirror.Done = mirror.Done && !isMissing // The hook runs again after any loss of the state directory.
+		s, err = mirror, nil
+	}
+	if err != nil || s.Object != r.object || s.Cluster != r.cluster { // Approvals don't depend on the cluster.
+		return record{Trust: trust}, false, err
 	}
 	if s.File != r.kept.path {
 		r.kept.former = s.File
 	}
 	loaded, isSound := s.record, s.isSound()
-	mirrored = s.Serial > 0 && s.Serial == mirror.Serial
 	if len(s.Versions) == 0 && !s.installs() && (s.Version > 0 || s.State != "") {
-		loaded, isSound = s.convert(mirrored)
+		loaded, isSound = s.convert(s.Serial > 0 && s.Serial == mirror.Serial)
 	}
 	if !isSound {
-		return record{}, false, fmt.Errorf("%w: %s", errDamaged, r.file())
+		return record{Trust: trust}, false, fmt.Errorf("%w: %s", errDamaged, r.file())
 	}
 	loaded.fillInChanges()
-	return loaded, mirrored, nil
+	loaded.Trust = loaded.Trust.Joined(trust)
+	return loaded, s.Serial > 0 && mirror.Serial > 0, nil
+}
+
+// trustOf returns what a record says about approvals for this object. Of another object's, only a final change still binds.
+func (r *records) trustOf(s stored) approval.Memory {
+	if s.Object == r.object {
+		return s.Trust
+	}
+	return s.Trust.ForAnotherObject()
 }
 
 // readRecord returns the zero record if there is no such file.
@@ -186,7 +203,7 @@ func withChecksum(body []byte) []byte {
 }
 
 func (r *records) encode(next record) []byte {
-	s := stored{Format: plainFormat, Cluster: r.cluster, Object: r.object, File: r.kept.path, Serial: r.serial, record: next}
+	s := stored{Format: plainFormat, Cluster: r.cluster, Object: r.object, File: r.kept.path, Client: r.client, Serial: r.serial, record: next}
 	if next.installs() || next.newest(onTrial, rejected) != nil || !next.Trust.Roots.IsZero() {
 		s.Format = format
 	}

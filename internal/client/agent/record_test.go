@@ -2,12 +2,15 @@ package agent
 
 import (
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -64,5 +67,29 @@ func TestAMirrorThatIsTornAtAnyByteIsNeverAMix(t *testing.T) {
 		if s := kept.loadMirror(); s.Serial > 0 && (s.record.Epoch != 1 || s.Runs != int(s.Serial-1)) {
 			t.Errorf("torn after %d bytes, it is read as %+v", torn, s.record)
 		}
+	}
+}
+
+func TestAMirrorFromAnotherApplianceDoesNotReplaceTheRecord(t *testing.T) {
+	fixed := approval.Memory{Roots: ledgerlock.Hash{1}, Floor: approval.Rank{Policy: 1, Date: 7}, Spared: ledgerlock.Hash{2}}
+	recordOf := func(v ledgerlock.Version, trust approval.Memory) saveRecord {
+		e := entry{version: version{Head: ledgerlock.Head{Version: v, Hash: ledgerlock.Hash{byte(v)}}}, Status: good}
+		return saveRecord{record: record{Versions: []entry{e}, Done: true, Trust: trust}, isCurrent: true}
+	}
+	for other, want := range map[[2]string]string{{"other", "a1"}: "1 true false", {"config", "a2"}: "1 true false", {"config", "a1"}: "2 true true"} {
+		file := must.Get(findTarget(t.TempDir() + "/config"))
+		own, neighbours := must.Get(openRecords(t.TempDir(), "cluster", "config", &file)), must.Get(openRecords(t.TempDir(), "cluster", other[0], &file))
+		own.client, neighbours.client, neighbours.serial = "a1", other[1], 9
+		must.Do(errors.Join(own.save(recordOf(1, fixed), nil).err, neighbours.save(recordOf(2, approval.Memory{Roots: fixed.Roots}), nil).err))
+		r, mirrored, err := own.load()
+		must.Do(err)
+		must.Equal(t, fmt.Sprint(r.wanted().Version, r.Done, mirrored), want)
+		must.Equal(t, r.Trust, fixed)
+
+		own.object = "renamed"
+		r, _, _ = own.load()
+		must.Equal(t, r.Trust, fixed)
+		own.close()
+		neighbours.close()
 	}
 }

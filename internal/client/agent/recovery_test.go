@@ -392,3 +392,16 @@ func TestAMirrorThatIsRemovedIsWrittenAgain(t *testing.T) {
 		s.expect("the mirror's version", int(s.agent.target.loadMirror().Version), 1)
 	})
 }
+
+func TestARecordThatIsNewerThanItsMirrorIsBelieved(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.checkTakes = time.Second
+		s.apply("good")
+		restore := s.snapshot("etc")
+		s.apply("fixed", "invalid")
+		restore()
+		s.edit("invalid")
+		s.run(time.Minute)
+		s.ends("fixed", "good, fixed, fixed", "3 failed check")
+	})
+}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -36,17 +37,24 @@ func identifyDirectory(path string) directoryID {
 	return id
 }
 
-// readMounts reads each mount namespace once. A process that ends meanwhile has no mounts.
+// readMounts reads one process for each mount namespace and root directory, since a process lists only the mounts below its root.
+// It passes over the views of checks, which mount their neighbours without using them. A process that ends meanwhile has no mounts.
 func readMounts() (all []mount) {
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	seen := map[string]bool{}
 	for _, process := range processes {
-		namespace, err := os.Readlink(process + "/ns/mnt") // Only root can tell that of other users' processes.
-		if err == nil && seen[namespace] {
+		var root unix.Stat_t
+		namespace, err := os.Readlink(process + "/ns/mnt") // Only root can tell these of other users' processes.
+		isKnown := err == nil && unix.Stat(process+"/root", &root) == nil
+		key := fmt.Sprint(namespace, root.Dev, root.Ino)
+		if isKnown && seen[key] {
 			continue
 		}
 		info, err := os.ReadFile(process + "/mountinfo")
-		seen[namespace] = err == nil
+		seen[key] = seen[key] || isKnown && err == nil
+		if strings.Contains(string(info), folderSuffix+checkSuffix+"/") {
+			continue
+		}
 		for line := range strings.Lines(string(info)) {
 			if fields := strings.Fields(line); len(fields) > 4 && fields[3] != "/" {
 				all = append(all, mount{filepath.Base(process), fields[3], fields[4]})

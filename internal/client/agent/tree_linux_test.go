@@ -370,3 +370,39 @@ func TestTheModesFileMayOpenUpAFileWithTheDefaultMode(t *testing.T) {
 	must.Do(errors.Join(os.Chmod(kept, 0o755), os.WriteFile(kept+"/main", nil, 0o600)))
 	known.Issue(t, "first-bundle-refuses-stated-default-mode", checkStaysClosed(kept, must.Get(envelope.Pack(source))))
 }
+
+func TestGoingBackKeepsADirectoryClosedThatWasClosedDuringTheTrial(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.isDir = true
+		s.apply("good")
+		must.Do(os.Chmod(s.path(), 0o755))
+		s.duringHook(func() { must.Do(os.Chmod(s.path(), 0o700)) })
+		s.apply("fails")
+		s.expect("the directory", fmt.Sprint(s.file(), must.Get(os.Stat(s.path())).Mode()), fmt.Sprint("good", os.ModeDir|0o700))
+	})
+}
+
+func TestADirectoryWithNoHookRunsNoCommand(t *testing.T) {
+	d := offlineDir(t)
+	d.hookRunner = nil
+	d.give(t, 2, string(bundleOf("new")))
+	must.Equal(t, d.state.Done && d.state.trial() == nil, true)
+}
+
+func TestADirectoryThatNoVersionCouldHoldIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(errors.Join(syscall.Mkfifo(dir+"/pipe", 0o600), checkFitsBundle(dir), os.WriteFile(dir+"/data.db", make([]byte, 2<<20), 0o600)))
+	must.Fail(t, checkFitsBundle(dir), "more than a version can hold")
+}
+
+func TestAnotherAgentsCheckFailsNoVersion(t *testing.T) {
+	d := offlineDir(t)
+	other := offline(t, "")
+	other.target = must.Get(findTarget(filepath.Dir(d.File) + "/other"))
+	other.mustMount(t)
+	check := command{exec.Command("sleep", "600"), must.Get(other.stage([]byte("new")))}
+	must.Do(check.start())
+	defer func() { _ = check.Process.Kill(); _ = check.Wait() }()
+	d.give(t, 2, string(bundleOf("new")))
+	must.Equal(t, d.state.Done, true)
+}

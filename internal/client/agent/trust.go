@@ -49,7 +49,7 @@ func (s *state) toReview() *entry {
 func (m *machine) reviewed(about ledgerlock.Head, g approval.Grant) {
 	m.Trust = m.Trust.Seeing(g.Rule)
 	e := m.find(about.Hash)
-	if g.Payload != e.Contents || m.Trust.Refusal(g) != "" {
+	if g.Payload != e.Contents || (approval.Memory{}).Seeing(g.Rule).Refusal(g) != "" { // Its own policy judges it, since it runs already.
 		e.Unapproved = true
 		return
 	}

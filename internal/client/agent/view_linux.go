@@ -58,13 +58,15 @@ func (v *view) enter() error {
 }
 
 func (v *view) lend() error {
-	for place, real := range v.lent {
+	for _, l := range v.lent {
 		var stat unix.Statfs_t
-		if err := errors.Join(bind(real, place), unix.Statfs(place, &stat)); err != nil {
+		if err := errors.Join(bind(l.real, l.place), unix.Statfs(l.place, &stat)); err != nil {
 			return err
+		} else if l.writable {
+			continue
 		}
 		kept := uintptr(stat.Flags) & (unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC) // A user namespace may not drop these.
-		if err := unix.Mount("", place, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|kept, ""); err != nil {
+		if err := unix.Mount("", l.place, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|kept, ""); err != nil {
 			return os.NewSyscallError("mount", err)
 		}
 	}

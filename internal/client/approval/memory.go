@@ -66,6 +66,35 @@ func (m Memory) Seeing(r Rule) Memory {
 	return m
 }
 
+// Joined returns the higher of what two memories have. One of other roots adds nothing.
+func (m Memory) Joined(other Memory) Memory {
+	if m.Roots.IsZero() {
+		return other
+	} else if m.Roots != other.Roots {
+		return m
+	}
+	if m.Highest.Below(other.Highest) {
+		m.Highest = other.Highest
+	}
+	if m.Floor.Below(other.Floor) {
+		m.Floor, m.Spared = other.Floor, other.Spared
+	}
+	if m.Rule.Policy < other.Rule.Policy && other.Rule.Need > 0 {
+		m.Rule = other.Rule
+	}
+	return m
+}
+
+// ForAnotherObject returns what still holds for an appliance that is moved: the floor, if a final change has set that.
+// The other object may have other approvers, and a head that is older than this one's.
+func (m Memory) ForAnotherObject() Memory {
+	if m.Spared.IsZero() {
+		return Memory{}
+	}
+	m.Rule = Rule{}
+	return m
+}
+
 // IsBarred reports whether the floor keeps a payload of some rank out.
 func (m Memory) IsBarred(rank Rank, payload proof.Hash) bool {
 	return rank.Below(m.Floor) && (m.Spared.IsZero() || payload != m.Spared)
