@@ -517,6 +517,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [status-misses-expired-node-certificates](bugs/status-misses-expired-node-certificates.md): `status --strict` passed with every node's certificate expired.
 - [token-ends-expiry-of-enrolled-clients](bugs/token-ends-expiry-of-enrolled-clients.md): Making a token let every enrolled client renew for ever.
 - [two-restores-both-serve](bugs/two-restores-both-serve.md): Two restores that overlapped made two clusters, which both served.
+- [two-sets-false-rollback](bugs/two-sets-false-rollback.md): With two sets of anchors, `resume` called an honest power cut a rollback.
 - [unfinished-revoke-lost-in-restore](bugs/unfinished-revoke-lost-in-restore.md): A revocation that never finished was missing after a restore.
 - [unsaved-renewal-counts-as-arrived](bugs/unsaved-renewal-counts-as-arrived.md): A certificate that an appliance could not save counted as arrived.
 
@@ -540,6 +541,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `operator/fetch`
 
 - [fetch-calls-a-sound-archive-damaged](bugs/fetch-calls-a-sound-archive-damaged.md): `restore --fetch` called a sound archive damaged, on one node's word.
+- [fetch-of-doubted-source-never-ends](bugs/fetch-of-doubted-source-never-ends.md): `restore --fetch` hid the doubt of a source, and asked to be run again for ever.
 - [fetch-plan-asks-too-little-disk](bugs/fetch-plan-asks-too-little-disk.md): The plan of `restore --fetch` asked for half the disk that a node took.
 - [fetched-store-of-another-plan](bugs/fetched-store-of-another-plan.md): A node served the store that it had fetched for another plan.
 - [two-copies-replace-verified-stores](bugs/two-copies-replace-verified-stores.md): Two copies of `--dir` left a restore that exited 0 with no shard's data.
@@ -1023,6 +1025,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
 - [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
+- [readmission-by-06-leaves-token-valid](bugs/readmission-by-06-leaves-token-valid.md): A readmission through a node of release 0.6 left a replacing token valid after the upgrade.
 - [readmission-leaves-replace-token-valid](bugs/readmission-leaves-replace-token-valid.md): A readmission left a replacing token valid.
 - [refused-enroll-changes-access](bugs/refused-enroll-changes-access.md): `enroll` exited 1 after it had widened access.
 - [rejoined-name-is-not-told](bugs/rejoined-name-is-not-told.md): A name that joined again after a restore was not told of the loss.
