@@ -30,6 +30,8 @@ type fleetRig struct {
 	places uint64
 	// earlier makes the agents that start from now on leave their names out of their watches, as earlier releases do.
 	earlier bool
+	// held has the appliances that a technician holds now, whatever their fates.
+	held map[int]bool
 }
 
 func configOf(i int) string { return fmt.Sprintf("fleet/a%d/config", i) }
@@ -96,6 +98,8 @@ func (f *fleetRig) startAgentAt(place *pb.Place, i int, reportName string, fate 
 			}
 			switch {
 			case err != nil:
+			case f.held[i]:
+				tell(fleet.Outcome{Status: fleet.Held})
 			case string(value.Contents) != "new" && fate == rollouts.IsStillOnTrial:
 				meet(fate, tell, cutOff, func() { host.Sleep(ctx, p, time.Second) })
 			case string(value.Contents) != "new":

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -350,6 +351,44 @@ func TestNoLaterRolloutExcusesTheCanaryThatAnUnfinishedOneHasCutOff(t *testing.T
 		f.ships("3 committed, 0 failed, 1 silent, stopped: silent", contents, contents, contents, contents)
 		f.RunFor(overdue)
 	}
+}
+
+func TestAHoldExcusesNoCanaryThatHasFailedInAnUnfinishedRollout(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Fails, rollouts.Fails)
+	f.putInRings(0, 0, 1)
+	f.setWaves("ring=0;100%")
+	f.ships("2 committed, 1 failed, 0 silent, stopped: failed", "new", "new", "new")
+	f.held = map[int]bool{1: true}
+	f.plan = filesOf(f.plan, "new, and more", "new, and more", "new")
+	f.plan.ID = f.newID()
+	var broken error
+	if n := f.finish(f.startRun(f.operator())); n.Committed > 2 {
+		broken = fmt.Errorf("the change has passed the canary that it failed on, with %d held and %d failed in the next wave", n.Held, n.Failed)
+	}
+	known.Issue(t, "hold-excuses-earlier-failure", broken)
+}
+
+func TestARevertNamesTheCanariesThatACancelledRolloutHasChanged(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
+	f.putInRings(0, 1)
+	f.setWaves("ring=0;100%")
+	f.plan = filesOf(f.plan, "new", "new")
+	f.plan.Watch = 5 * time.Second
+	cancelled := f.operator()
+	f.startRun(cancelled)
+	f.RunFor(4 * time.Second)
+	cancelled.process.Kill()
+	f.ships("1 committed, 0 failed, 0 silent, stopped: ", "new", "new")
+	report := must.Get(f.admin.revert(f.plan.ID, f.newID()).wait())
+	canary := get(f.admin, func(ctx context.Context) (ledgerlock.Value, error) { return f.admin.Get(ctx, configOf(0)) })
+	named := slices.ContainsFunc(slices.Concat(report.Objects, report.Unchanged, report.Unrecovered), func(o ledgerlock.RolloutStatus) bool {
+		return o.Object == configOf(0)
+	})
+	var broken error
+	if string(canary.Contents) == "new" && !named {
+		broken = fmt.Errorf("the rollout is %s, and nothing names the canary that keeps the change", f.phaseOf(f.plan.ID))
+	}
+	known.Issue(t, "revert-omits-cancelled-runs-canaries", broken)
 }
 
 func TestANewIDTakesTheApplianceThatHasReplacedACanary(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
 )
@@ -131,6 +132,22 @@ func TestAWriterThatTakesAReportOverPassesNoWave(t *testing.T) {
 	}
 }
 
+func TestAWriterThatTakesAReportOverBeforeTheFirstRunPassesNoWave(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsCutOff, rollouts.Applies)
+	f.setWaves("1,100%")
+	f.storePlan()
+	ci, w := f.writerNamed("ci", "fleet/"), &waveRig{cluster: f.cluster, agents: f.admin}
+	ci.putTo(fleet.ReportMarker("fleet/a0/status", configOf(0)), w.marker("fleet/a0/status", configOf(0)))
+	running := f.startRun(f.operator())
+	f.RunFor(2 * time.Second)
+	ci.reportApplied(0)
+	var broken error
+	if n := f.finish(running); n.Committed > 1 {
+		broken = fmt.Errorf("the rollout has passed a canary that it cut off, and counts %d of 2 as applied", n.Applied)
+	}
+	known.Issue(t, "report-taken-over-before-first-run", broken)
+}
+
 // reportAsOld writes a report on an object's head as releases up to 0.6 do, which state no level.
 func (w *waveRig) reportAsOld(i int, o fleet.Outcome) {
 	name := w.plan.Objects[i]
@@ -160,6 +177,24 @@ func TestNoEnvelopeGoesToAnAgentThatMayNotOpenIt(t *testing.T) {
 		mend(w)
 		must.Equal(t, must.Get(admin.rollout(w.plan).wait()).Committed, 2)
 	}
+}
+
+func TestNoSingleWriteSendsAnEnvelopeToAnAgentThatMayNotOpenIt(t *testing.T) {
+	w := newWaveRig(t, 1)
+	w.reportAsOld(0, fleet.Outcome{Status: fleet.Applied})
+	w.plan.Waves, w.plan.Contents = nil, envelope.Approved([]byte("approval"), []byte("new"))
+	admin := w.newClientOn(adminID, w.NewDisk("state"))
+	_, err := admin.rollout(w.plan).wait()
+	must.Equal(t, errors.Is(err, ledgerlock.ErrOldAgent), true)
+	verdict, err := begin(admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+		return admin.Put(ctx, w.plan.Objects[0], w.plan.Contents)
+	}).wait()
+	var broken error
+	if !errors.Is(err, ledgerlock.ErrOldAgent) {
+		must.Do(err)
+		broken = fmt.Errorf("the envelope that a rollout refuses has committed as version %d", verdict.Receipt.Version)
+	}
+	known.Issue(t, "single-write-sends-envelope-to-old-agent", broken)
 }
 
 func TestAnOldAgentsSuccessDuringATrialPassesNoWave(t *testing.T) {
