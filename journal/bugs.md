@@ -164,17 +164,21 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [check-cannot-find-includes](bugs/check-cannot-find-includes.md): The check judges a file away from its neighbours.
 - [check-misses-include-above](bugs/check-misses-include-above.md): --check passed a bad version if a wildcard include lay above the file's directory.
 - [check-misses-neighbours](bugs/check-misses-neighbours.md): --check passed a bad version if its copy of the directory was cut short.
+- [chrooted-process-hides-mount](bugs/chrooted-process-hides-mount.md): A chrooted process hid a container's mount of the former directory.
 - [clean-restarts-reject-good-version](bugs/clean-restarts-reject-good-version.md): Three restarts rejected a good version, with the link up all the time.
 - [container-is-left-an-empty-directory](bugs/container-is-left-an-empty-directory.md): A container that mounted the kept directory was left with no files, and the agent reported applied.
+- [copied-snapshot-loses-factory-directory](bugs/copied-snapshot-loses-factory-directory.md): After a restore by copying, going back kept the bad version and deleted the factory's directory.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md) (a limit): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
 - [cut-off-agent-installs-reverted-change](bugs/cut-off-agent-installs-reverted-change.md): An appliance that was cut off installed a scheduled change that had been reverted.
 - [departed-clone-speaks-for-appliance](bugs/departed-clone-speaks-for-appliance.md): A clone that had left still spoke for a held appliance.
+- [dir-agent-needs-a-shell](bugs/dir-agent-needs-a-shell.md): An agent with --dir and no command rejected every version where there was no shell.
 - [edit-becomes-good-after-full-disk](bugs/edit-becomes-good-after-full-disk.md): After going back on a full disk, the agent could take an edit for the good contents.
 - [edits-stay-after-first-version-fails](bugs/edits-stay-after-first-version-fails.md): After a first version had failed, edits stayed, even after `local release`.
 - [failed-change-after-outage-goes-back-two](bugs/failed-change-after-outage-goes-back-two.md): A change that fails just after an outage takes the agent back two versions.
 - [failed-hook-after-hold-goes-back-to-snapshot](bugs/failed-hook-after-hold-goes-back-to-snapshot.md): A failed hook after a release went back to a snapshot's version.
 - [file-of-deleted-object-is-not-put-back](bugs/file-of-deleted-object-is-not-put-back.md): A file that was lost while the agent was down stayed missing if the head was a deletion.
 - [first-bundle-opens-closed-file](bugs/first-bundle-opens-closed-file.md): A first bundle opened up a file that the appliance had kept closed.
+- [first-bundle-refuses-stated-default-mode](bugs/first-bundle-refuses-stated-default-mode.md) (open): A first bundle can't open up a file with 0644 or 0755, even if the modes file says so.
 - [first-narrow-run-says-moved](bugs/first-narrow-run-says-moved.md): `--create` under a narrow prefix could never make a deleted object again.
 - [first-version-destroys-what-it-cannot-restore](bugs/first-version-destroys-what-it-cannot-restore.md): The first version destroyed a directory that the agent could not put back.
 - [freeze-rejects-good-version](bugs/freeze-rejects-good-version.md): A frozen appliance rejects a good version for its link.
@@ -183,6 +187,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [full-disk-keeps-rejected-tree](bugs/full-disk-keeps-rejected-tree.md): After going back on a full disk, the agent kept the rejected directory for good.
 - [full-disk-strands-appliance](bugs/full-disk-strands-appliance.md): A version that filled the disk was never taken back.
 - [full-shard-hides-failed-canary](bugs/full-shard-hides-failed-canary.md): An agent whose report hung still vouched for the old one.
+- [going-back-reopens-directory](bugs/going-back-reopens-directory.md): Going back opened up a directory that had been closed during the trial.
 - [head-stays-held-back-after-going-back](bugs/head-stays-held-back-after-going-back.md): After going back from a lost version, the agent did not take the surviving head.
 - [hold-erases-a-failure](bugs/hold-erases-a-failure.md): A hold erased a canary's failure, and its rollout went on.
 - [hold-hides-canary-that-crashed](bugs/hold-hides-canary-that-crashed.md): A hold hid a change that had crashed its canary.
@@ -193,14 +198,17 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [hook-outlives-agent-killed-at-its-start](bugs/hook-outlives-agent-killed-at-its-start.md): A hook outlived an agent that was killed just as it began.
 - [hook-unkillable](bugs/hook-unkillable.md): A hung hook that the agent could not kill stopped it without a word.
 - [image-directory-on-overlay-is-never-replaced](bugs/image-directory-on-overlay-is-never-replaced.md): On an overlay, the agent started on the image's directory, and could never replace it.
+- [large-log-fails-every-check](bugs/large-log-fails-every-check.md): A log of over 16 MiB beside the file failed every check.
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md) (a limit): A change that cuts the link late strands its appliance, despite `--confirm-within`.
 - [lost-state-ends-keeping-until-window](bugs/lost-state-ends-keeping-until-window.md): After its state was lost, an agent with --when stopped keeping its file.
 - [lost-state-forgets-final-fix](bugs/lost-state-forgets-final-fix.md): An agent whose state was lost or damaged installed an approval from before a final fix.
 - [lost-version-stays-scheduled](bugs/lost-version-stays-scheduled.md): A report said scheduled for good, for a version that a restore had lost.
 - [missing-file-stays-missing-after-loss](bugs/missing-file-stays-missing-after-loss.md): After a loss, an appliance had no file, and `fleet status` called it current.
+- [neighbours-mirror-replaces-own-record](bugs/neighbours-mirror-replaces-own-record.md): A directory that was copied from another appliance replaced the agent's record.
 - [new-agent-exits-for-a-certificate](bugs/new-agent-exits-for-a-certificate.md): A new agent exited for good if it met a captive portal, or if its profile had expired.
 - [new-appliance-forgets-policy](bugs/new-appliance-forgets-policy.md): An appliance with no version yet forgot the newest policy at a restart.
 - [old-agent-installs-rejected-version](bugs/old-agent-installs-rejected-version.md): An agent of release 0.3 installs a version that a later agent has rejected.
+- [other-agents-check-rejects-good-version](bugs/other-agents-check-rejects-good-version.md): One agent's check made another reject a good version.
 - [other-teams-policy-locks-agent](bugs/other-teams-policy-locks-agent.md): Another team's approved change made an agent refuse all of its own team's.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
 - [outage-undoes-applied-version-for-good](bugs/outage-undoes-applied-version-for-good.md): An outage undid an applied version for good if the head had failed.
@@ -211,12 +219,14 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [release-rejects-good-version](bugs/release-rejects-good-version.md): A link that was mended during a hold got a good version rejected.
 - [release-skips-hook-after-undone-edit](bugs/release-skips-hook-after-undone-edit.md): local release ran no hook if the edit was undone by hand.
 - [released-appliance-stays-held](bugs/released-appliance-stays-held.md): A released appliance that the change took down still counted as held.
+- [renamed-object-forgets-floor](bugs/renamed-object-forgets-floor.md): An agent that was given another object forgot a final fix.
 - [repair-during-check-passes-bad-version](bugs/repair-during-check-passes-bad-version.md): A repair during a check made the check judge the old files.
 - [repair-in-last-test-strands-appliance](bugs/repair-in-last-test-strands-appliance.md): A repair before the last test of the link made a bad version good.
 - [repair-under-hold-makes-bad-version-good](bugs/repair-under-hold-makes-bad-version-good.md): A repair under a hold made the bad version the last good one.
 - [restart-confirms-change-early](bugs/restart-confirms-change-early.md): An agent that restarted just after its hook confirmed a change that cut it off.
 - [restart-forgets-doubt-about-good-version](bugs/restart-forgets-doubt-about-good-version.md): After a restart, the agent went back to a version that the cluster had said may be lost.
 - [restored-appliance-shows-wrong-version](bugs/restored-appliance-shows-wrong-version.md): `fleet status` named a version that a restored appliance no longer had.
+- [restored-file-makes-agent-drop-final-fix](bugs/restored-file-makes-agent-drop-final-fix.md): After the file's directory was restored, the agent gave up a final fix.
 - [restored-state-puts-old-version-over-held-file](bugs/restored-state-puts-old-version-over-held-file.md): A release wrote an old version after the state directory had been restored.
 - [restored-state-rewinds-file-outside-window](bugs/restored-state-rewinds-file-outside-window.md): After its state was restored, an agent with --when wrote an old version over the head.
 - [restored-trial-undoes-later-versions](bugs/restored-trial-undoes-later-versions.md): A record from a snapshot made an agent go back too far.
@@ -233,6 +243,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [trust-added-ignores-heads-policy](bugs/trust-added-ignores-heads-policy.md): An agent that was given --trust did not read the policy of the version that it ran.
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
 - [uninstalled-lost-version-blocks-head](bugs/uninstalled-lost-version-blocks-head.md): After the loss of a version that its file never had, the agent refused the surviving head.
+- [unreadable-neighbour-passes-bad-version](bugs/unreadable-neighbour-passes-bad-version.md): A check under sudo passed a bad version if the agent could not read an included file.
 - [unwritable-report-hides-failure](bugs/unwritable-report-hides-failure.md): An agent that could not write its report still vouched for it.
 - [upgraded-agent-keeps-envelope](bugs/upgraded-agent-keeps-envelope.md): An upgraded agent kept an envelope that release 0.5 had written to its file.
 - [waves-pass-version-on-trial](bugs/waves-pass-version-on-trial.md): Waves pass a version that is still on trial.
