@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -176,4 +178,12 @@ func TestTheNodeThatIsBeingLeftIsDialedLast(t *testing.T) {
 	}
 	must.Equal(t, len(starts), 3)
 	must.Equal(t, starts["useless"] >= starts["far"]+time.Second/2, true)
+}
+
+func TestAnOlderListOfNodesReplacesNoNewerOne(t *testing.T) {
+	p := New(host.Real, nil, []string{"a"}, nil)
+	defer p.Close()
+	p.takeNodes(&pb.NodeList{Edition: 2, Addresses: []string{"new"}})
+	p.takeNodes(&pb.NodeList{Edition: 1, Addresses: []string{"old"}})
+	must.Equal(t, fmt.Sprint(p.search.learned), "[new]")
 }

@@ -157,6 +157,8 @@ func TestARevocationWaitsUntilAnOldClusterHasRaisedItself(t *testing.T) {
 	revoking := begin(k, func(ctx context.Context) (bool, error) { return true, k.Admin().Revoke(ctx, "stolen") })
 	c.RunFor(2 * time.Second)
 	must.Equal(t, revoking.done, false)
+	ignored := &pb.Request{Call: &pb.Request_Access{Access: &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: "any"}}}}
+	must.Equal(t, c.send(adminID, c.a, ignored).wait().Status, pb.Reply_BUSY)
 	c.raise()
 	must.Get(revoking.wait())
 	must.Equal(t, get(k, k.Admin().Revocations)["stolen"] > 0, true)

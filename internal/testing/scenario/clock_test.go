@@ -158,10 +158,11 @@ func TestOneWrongClockJudgesNoCertificate(t *testing.T) {
 }
 
 func TestOneFastClockGivesARestoreNoLaterDate(t *testing.T) {
-	for fast := range 3 {
+	for round := range 12 { // The nodes race to give the date, and the fast one must win in some round.
 		c, restore := backedUp(t)
+		c.RunFor(time.Duration(round) * 37 * time.Millisecond)
 		f := restore()
-		f.nodes[fast].Skew = day
+		f.nodes[round%3].Skew = day
 		c.switchTo(f)
 		committed, k := c.decide()
 		if lead := committed[0].Time().Sub(machine.Epoch.Add(c.Now())); lead > 12*time.Minute {
