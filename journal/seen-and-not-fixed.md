@@ -8,6 +8,9 @@ Independent testing showed these, or a fix left them. None lost a commit or gave
 | A paused leader is sometimes replaced after 1.4 to 1.9 s | On three idle nodes, pause each leader for 3 s, 2 s after the last pause has ended. [It showed in 5 of 38.](promises-of-0.6.md#what-it-found) | With 8 s between the pauses, all 20 took under 0.5 s. The host was busy, and the cause is not traced. |
 | A commit reaches 60,000 watchers later than in 0.5 | [Run `benchmarks/watchers`.](figures-of-0.6.md#before-the-final-code) | A delivery takes 17% more of the nodes' CPU. The cause is not traced. |
 | A running write passes the `reconcile` of a stand-in directory, outside Linux or under another root | Move the state directory aside, run `reconcile`, and move it back. | [The lock that finds such a write](proof-that-an-open-has-ended.md) needs Linux, and one root for both processes. |
+| An agent's check reads the old contents at an absolute path | Run the agent without the right to mount. | [Only a mount can show it the new ones there.](checks-view.md) |
+| With `--confirm-within`, an outage during a first version's trial removes the file | Cut the link during that trial. | The appliance had no file before, so that is its last good state. |
+| `resume` can't use the record to refuse, while a set of anchors is silent | Roll a cluster of two sets back, and start one. | [It prints what only the record has as `UNKNOWN`.](bugs/two-sets-false-rollback.md) |
 | A store keeps contents past the retention | Interrupt a copy under release 0.6, and upgrade. | [New copies are mended](bugs/interrupted-copy-escapes-retention.md). Replacing the replica mends an old one. |
 | `quota`, `retention` and `token create` exit 1 though the change may be made | Let one time out. | The commands that change the register exit 4. |
 | A backup, or a running archiver, waits for ever for its own directory | Hang that mount. | [Only the record, and an archive that is being read, have a limit.](bugs/silent-place-stops-admins.md) |

@@ -78,14 +78,14 @@ func TestWhereverAMoveStopsTheRecordIsReadWithNoCluster(t *testing.T) {
 }
 
 func TestAnEarlierPlaceNeverPassesForTheRecordWhileThatMovesBack(t *testing.T) {
-	for room := range int64(4) {
+	for round := range int64(60) { // Entries are copied side by side, so each amount of room needs several rounds.
 		s := newScene(t)
 		disks := newDisks(s)
 		must.Do(disks.move(s, "old", "third"))
 		for range 3 {
 			must.Get(disks.open(s, "third").Append(t.Context(), "", new(pb.RecordEntry)))
 		}
-		disks["old"].room.Store(room)
+		disks["old"].room.Store(round % 4)
 		is(t, disks.move(s, "third", "old"), ErrUnreachable)
 		_, err := disks.open(s, "old").Head(t.Context())
 		is(t, err, ErrShort)

@@ -88,6 +88,11 @@ func (s *sim) anySaved(m *member) *data { return recent(s, m.saved).copy() }
 
 func (s *sim) restore(p *program, _ scene) bool {
 	p.lostUntil = max(p.lostUntil, s.Now())
+	for _, other := range p.programs {
+		if other != p && other.data == p.data { // It keeps the directory that is replaced, so the two are clones from now on.
+			p.lostUntil, other.lostUntil = math.MaxInt64, math.MaxInt64
+		}
+	}
 	return s.replace(p, func(*data) *data { return s.anySaved(p.member) })
 }
 
