@@ -250,3 +250,4 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [storms-by-datagram](storms-by-datagram.md): The sockets, and what cold commits, returning fleets and callers in doubt gained.
 - [return-of-a-million](return-of-a-million.md): 900,000 appliances return, with a site down.
 - [second-release-at-scale](second-release-at-scale.md): Earlier releases on up to 48 nodes, and with 50 million records.
+- [cost-of-the-fixes-of-0.7](cost-of-the-fixes-of-0.7.md): The main job with the first fixes of 0.7, in turns with 0.6.

@@ -366,7 +366,7 @@ func (w *world) write(a writeFile) fileWritten {
 	require(!holdsLost || !w.written.isAfter(e.version) || w.agent.left() != nil && !a.install, "an older version replaces a lost one only to go back")
 	if a.install {
 		require(w.inChain(e.Head) || w.told < w.epoch, "no version is installed once its loss is known")
-		require(w.rolledBack[i] != stepHook || w.epoch > 1 || w.forgot, "a version whose hook has failed is tried again only on request")
+		require(w.rolledBack[i] != stepHook || w.epoch > 1, "a version whose hook has failed is tried again only on request")
 		require(w.agent.within == 0 || w.reported[i] == fleet.Confirming || w.reported[i] == fleet.Failed, "a trial of the link is reported before it begins")
 		require(!w.agent.schedules || w.cleared == e.Hash || slices.Contains(w.passed[:], e.Contents) || w.file == e.Contents,
 			"only a revert changes the file outside its window")

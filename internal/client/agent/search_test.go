@@ -314,7 +314,7 @@ func (s *search) isAtRest(w *world) bool {
 		return w.hooked && reported == fleet.Applied && len(w.copies) == 0 || w.epoch > 1 && w.hooked && reported == fleet.Applied
 	case !w.file.IsZero() && !is(w.file, fine):
 		// An old record, a liar, or a first version with no file before it that is known not to be lost, may leave nothing to go back to.
-		hadNoFile := w.applied.Version == 0 && (s.noFile || s.edits > 0 || w.epoch > 1)
+		hadNoFile := w.applied.Version == 0 && (s.noFile || w.left.edits < s.edits || w.epoch > 1)
 		return (hadNoFile || w.forgot || w.agent.hasRoots() && (w.epoch > 1 || w.liesInFetches)) && (reported == fleet.Failed && w.written.Head == head.Head || w.keepsLost)
 	case w.closed && (reported == fleet.Scheduled || w.rolledBack[indexOf(head.version)] == stepConfirm): // The file is kept meanwhile, and a revert does not wait.
 		isRevert := head.Contents == w.passed[0] || head.Contents == w.passed[1] && indexOf(w.applied) <= s.applied && !w.forgot
@@ -417,6 +417,7 @@ func (s *search) moves(w *world) []move {
 		add(w.left.restores > 0 && !w.isUp && len(w.copies) == 0, fmt.Sprint("restore the record of version ", name, ", with no mirror"), func(w *world) {
 			w.left.restores--
 			w.stored, w.hasMirror, w.forgot = old, false, true
+			clear(w.rolledBack[:]) // The record has forgotten only the rejections so far.
 		})
 	}
 	return moves

@@ -70,6 +70,7 @@ func TestARestoreGivesNoVerdictForASalvagesUnprovenEntries(t *testing.T) {
 			d := c.newDesk()
 			b := d.backUp(true)
 			must.Equal(t, b.Parts[0].Log.StoreIndex > 0, stored > 0)
+			must.Equal(t, must.Get(d.extract(object, 2)), "v2")
 			c.restoreEdited(d, b, nil)
 			c.doubts(kept, unproven, kept.Receipt.Head())
 		}
