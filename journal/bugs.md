@@ -1073,6 +1073,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [cursor-test-damaged-one-copy](bugs/cursor-test-damaged-one-copy.md): A test of `reconcile` damaged only one copy of a head.
 - [fault-scenarios-share-a-full-machine](bugs/fault-scenarios-share-a-full-machine.md): A fault scenario failed under the race detector, beside the simulated tests.
 - [four-broken-rules-were-masked](bugs/four-broken-rules-were-masked.md): Four broken rules survived their tests.
+- [full-disk-slows-simulated-runs](bugs/full-disk-slows-simulated-runs.md): A full simulated disk made one story take over half an hour.
 - [hangup-tests-fail-under-nohup](bugs/hangup-tests-fail-under-nohup.md): The tests of hangups failed under nohup.
 - [load-blamed-a-stalled-clients-closure](bugs/load-blamed-a-stalled-clients-closure.md): The tests' load took a stalled client's closure for a fault.
 - [loss-test-counts-a-later-segment](bugs/loss-test-counts-a-later-segment.md): The test of accepting a loss counted a segment that no store points into.

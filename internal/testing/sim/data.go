@@ -3,6 +3,7 @@ package sim
 import (
 	"io/fs"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -83,6 +84,7 @@ type storeFS struct {
 func (f *storeFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasSuffix(name, ".sst") && (f.full.Load() || f.disk.Full) {
 		f.full.Store(true)
+		runtime.Gosched() // Pebble tries again at once, which on one thread would take a whole time slice at each switch of the run.
 		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
 	}
 	file, err := f.FS.Create(name, category)
