@@ -197,8 +197,12 @@ type Hello struct {
 	Renew           bool                   `protobuf:"varint,662,opt,name=renew,proto3" json:"renew,omitempty"`                                            // the client's certificate is from an issuer or a CA that has been replaced
 	Connection      *ConnectionID          `protobuf:"bytes,1020,opt,name=connection,proto3" json:"connection,omitempty"`                                  // a node's name for this connection, for a later Ping's replaces
 	PingsWhenAsked  bool                   `protobuf:"varint,1021,opt,name=pings_when_asked,json=pingsWhenAsked,proto3" json:"pings_when_asked,omitempty"` // a client answers each notice that has wants_ping
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the cluster can afford of each client's tries: one in each gap, and so many at once after an idle time.
+	// A gap of 0 states nothing, as from release 0.6.
+	GapMs         uint32 `protobuf:"varint,1214,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
+	Depth         uint32 `protobuf:"varint,1215,opt,name=depth,proto3" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -348,6 +352,20 @@ func (x *Hello) GetPingsWhenAsked() bool {
 		return x.PingsWhenAsked
 	}
 	return false
+}
+
+func (x *Hello) GetGapMs() uint32 {
+	if x != nil {
+		return x.GapMs
+	}
+	return 0
+}
+
+func (x *Hello) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
 }
 
 // NodeList names some of the cluster's nodes, for a client whose profile leads to none any more.
@@ -1474,6 +1492,8 @@ type Ping struct {
 	WantsPadding bool   `protobuf:"varint,411,opt,name=wants_padding,json=wantsPadding,proto3" json:"wants_padding,omitempty"`
 	// By datagram: the sender probes because a call has had no reply in time.
 	AfterSilence bool `protobuf:"varint,1211,opt,name=after_silence,json=afterSilence,proto3" json:"after_silence,omitempty"`
+	// By datagram: the tags of the sender's calls that have had no reply. The pong says which of them the node is serving.
+	About []uint64 `protobuf:"fixed64,1212,rep,packed,name=about,proto3" json:"about,omitempty"`
 	// The client has given up these connections, and their nodes may not have heard of that.
 	Replaces      []*ConnectionID `protobuf:"bytes,1020,rep,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1529,6 +1549,13 @@ func (x *Ping) GetAfterSilence() bool {
 		return x.AfterSilence
 	}
 	return false
+}
+
+func (x *Ping) GetAbout() []uint64 {
+	if x != nil {
+		return x.About
+	}
+	return nil
 }
 
 func (x *Ping) GetReplaces() []*ConnectionID {
@@ -2261,7 +2288,12 @@ type Reply struct {
 	// This answers a copy of a call that the node is still serving. The call's own reply follows.
 	UnderWay bool `protobuf:"varint,1208,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
 	// In a pong: many clients have lately sent a ping with after_silence, so the sender's trouble is not just its own link's.
-	ManySilences  bool `protobuf:"varint,1209,opt,name=many_silences,json=manySilences,proto3" json:"many_silences,omitempty"`
+	ManySilences bool `protobuf:"varint,1209,opt,name=many_silences,json=manySilences,proto3" json:"many_silences,omitempty"`
+	// In a pong: those of the ping's about that the node has whole, and has yet to answer.
+	Serving []uint64 `protobuf:"fixed64,1213,rep,packed,name=serving,proto3" json:"serving,omitempty"`
+	// As in Hello. They also come with a ticket.
+	GapMs         uint32 `protobuf:"varint,1214,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
+	Depth         uint32 `protobuf:"varint,1215,opt,name=depth,proto3" json:"depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2707,6 +2739,27 @@ func (x *Reply) GetManySilences() bool {
 		return x.ManySilences
 	}
 	return false
+}
+
+func (x *Reply) GetServing() []uint64 {
+	if x != nil {
+		return x.Serving
+	}
+	return nil
+}
+
+func (x *Reply) GetGapMs() uint32 {
+	if x != nil {
+		return x.GapMs
+	}
+	return 0
+}
+
+func (x *Reply) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
 }
 
 // Proof attests a statement: a path to a Merkle root (RFC 6962) that a node has signed.
@@ -3178,7 +3231,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\flabels.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\xa5\x06\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\flabels.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\xd4\x06\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -3200,7 +3253,9 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\xfc\a \x01(\v2\x18.ledgerlock.ConnectionIDR\n" +
 	"connection\x12)\n" +
-	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\"\xc6\x01\n" +
+	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\x12\x16\n" +
+	"\x06gap_ms\x18\xbe\t \x01(\rR\x05gapMs\x12\x15\n" +
+	"\x05depth\x18\xbf\t \x01(\rR\x05depth\"\xc6\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
@@ -3307,11 +3362,12 @@ const file_client_proto_rawDesc = "" +
 	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x120\n" +
 	"\arestate\x18\xf4\x03 \x01(\v2\x13.ledgerlock.RestateH\x00R\arestate\x12K\n" +
 	"\x10acknowledgements\x18\xf3\x02 \x01(\v2\x1c.ledgerlock.AcknowledgementsH\x00R\x10acknowledgementsB\x06\n" +
-	"\x04call\"\xa4\x01\n" +
+	"\x04call\"\xbb\x01\n" +
 	"\x04Ping\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
 	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\x12$\n" +
-	"\rafter_silence\x18\xbb\t \x01(\bR\fafterSilence\x125\n" +
+	"\rafter_silence\x18\xbb\t \x01(\bR\fafterSilence\x12\x15\n" +
+	"\x05about\x18\xbc\t \x03(\x06R\x05about\x125\n" +
 	"\breplaces\x18\xfc\a \x03(\v2\x18.ledgerlock.ConnectionIDR\breplaces\"!\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aas_read\x18\x9c\x04 \x01(\bR\x06asRead\"~\n" +
@@ -3369,7 +3425,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xab\x13\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xf5\x13\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3440,7 +3496,10 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"needs_size\x18\xb7\t \x01(\rR\tneedsSize\x12\x1c\n" +
 	"\tunder_way\x18\xb8\t \x01(\bR\bunderWay\x12$\n" +
-	"\rmany_silences\x18\xb9\t \x01(\bR\fmanySilences\"\xac\x01\n" +
+	"\rmany_silences\x18\xb9\t \x01(\bR\fmanySilences\x12\x19\n" +
+	"\aserving\x18\xbd\t \x03(\x06R\aserving\x12\x16\n" +
+	"\x06gap_ms\x18\xbe\t \x01(\rR\x05gapMs\x12\x15\n" +
+	"\x05depth\x18\xbf\t \x01(\rR\x05depth\"\xac\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -44,6 +44,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.Renew = m.Renew
 	r.Connection = m.Connection.CloneVT()
 	r.PingsWhenAsked = m.PingsWhenAsked
+	r.GapMs = m.GapMs
+	r.Depth = m.Depth
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -533,6 +535,11 @@ func (m *Ping) CloneVT() *Ping {
 		copy(tmpBytes, rhs)
 		r.Padding = tmpBytes
 	}
+	if rhs := m.About; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.About = tmpContainer
+	}
 	if rhs := m.Replaces; rhs != nil {
 		tmpContainer := make([]*ConnectionID, len(rhs))
 		for k, v := range rhs {
@@ -845,6 +852,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.NeedsSize = m.NeedsSize
 	r.UnderWay = m.UnderWay
 	r.ManySilences = m.ManySilences
+	r.GapMs = m.GapMs
+	r.Depth = m.Depth
 	if rhs := m.Proofs; rhs != nil {
 		tmpContainer := make([]*Proof, len(rhs))
 		for k, v := range rhs {
@@ -887,6 +896,11 @@ func (m *Reply) CloneVT() *Reply {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Ca = tmpBytes
+	}
+	if rhs := m.Serving; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Serving = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1117,6 +1131,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.PingsWhenAsked != that.PingsWhenAsked {
+		return false
+	}
+	if this.GapMs != that.GapMs {
+		return false
+	}
+	if this.Depth != that.Depth {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2258,6 +2278,15 @@ func (this *Ping) EqualVT(that *Ping) bool {
 	if this.AfterSilence != that.AfterSilence {
 		return false
 	}
+	if len(this.About) != len(that.About) {
+		return false
+	}
+	for i, vx := range this.About {
+		vy := that.About[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2757,6 +2786,21 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.ManySilences != that.ManySilences {
 		return false
 	}
+	if len(this.Serving) != len(that.Serving) {
+		return false
+	}
+	for i, vx := range this.Serving {
+		vy := that.Serving[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.GapMs != that.GapMs {
+		return false
+	}
+	if this.Depth != that.Depth {
+		return false
+	}
 	if !this.Labels.EqualVT(that.Labels) {
 		return false
 	}
@@ -2984,6 +3028,20 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.GapMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapMs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.PingsWhenAsked {
 		i--
@@ -4587,6 +4645,17 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.About) > 0 {
+		for iNdEx := len(m.About) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.About[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.About)*8))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.AfterSilence {
 		i--
 		if m.AfterSilence {
@@ -5287,6 +5356,31 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x70
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.GapMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapMs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.Serving) > 0 {
+		for iNdEx := len(m.Serving) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Serving[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Serving)*8))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.ManySilences {
 		i--
@@ -6347,6 +6441,12 @@ func (m *Hello) SizeVT() (n int) {
 	if m.PingsWhenAsked {
 		n += 3
 	}
+	if m.GapMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapMs))
+	}
+	if m.Depth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Depth))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7054,6 +7154,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.AfterSilence {
 		n += 3
 	}
+	if len(m.About) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.About)*8)) + len(m.About)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7500,6 +7603,15 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.ManySilences {
 		n += 3
+	}
+	if len(m.Serving) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Serving)*8)) + len(m.Serving)*8
+	}
+	if m.GapMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapMs))
+	}
+	if m.Depth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Depth))
 	}
 	if m.Labels != nil {
 		l = m.Labels.SizeVT()
@@ -8120,6 +8232,44 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PingsWhenAsked = bool(v != 0)
+		case 1214:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapMs", wireType)
+			}
+			m.GapMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
+			}
+			m.Depth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Depth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10911,6 +11061,58 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AfterSilence = bool(v != 0)
+		case 1212:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.About = append(m.About, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.About) == 0 {
+					m.About = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.About = append(m.About, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field About", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13972,6 +14174,96 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ManySilences = bool(v != 0)
+		case 1213:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Serving = append(m.Serving, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Serving) == 0 {
+					m.Serving = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Serving = append(m.Serving, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Serving", wireType)
+			}
+		case 1214:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapMs", wireType)
+			}
+			m.GapMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
+			}
+			m.Depth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Depth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
