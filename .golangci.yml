@@ -4,6 +4,7 @@ linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
   enable:
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint # a wrapped error is matched with errors.Is or errors.As
     - misspell
@@ -12,6 +13,12 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      rules:
+        bubbles:
+          deny:
+            - pkg: testing/synctest
+              desc: use internal/testing/bubble, or the race detector can crash
     errcheck:
       exclude-functions:
         - crypto/rand.Read # never fails

@@ -7,12 +7,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -29,7 +29,7 @@ func TestOnlyARefusalMakesAnAgentPauseForLong(t *testing.T) {
 }
 
 func TestARestEndsOnceTheProfileHasAnotherCertificate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var renewed atomic.Pointer[pki.Credentials]
 		old := &x509.Certificate{Raw: []byte("old")}
 		c := Config{Profile: &ledgerlock.Profile{Credentials: &pki.Credentials{Certificate: old, Renewed: renewed.Load}}}

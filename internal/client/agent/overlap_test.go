@@ -7,9 +7,9 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -18,7 +18,7 @@ import (
 // after does something in a while, at a moment when the agent waits.
 func (s *site) after(d time.Duration, do func()) {
 	time.AfterFunc(d+time.Microsecond, func() {
-		synctest.Wait()
+		bubble.Wait()
 		s.disk.catchUp()
 		do()
 		s.disk.events.Add(1)

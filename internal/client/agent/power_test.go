@@ -8,8 +8,10 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
+	"github.com/ledgerlock/ledgerlock/internal/testing/spread"
 )
 
 var everyCut = flag.Bool("every-cut", false, "make every kind of cut at each moment, and not just two")
@@ -50,7 +52,7 @@ var stories = []story{
 
 // play returns how many moments the story had.
 func (st story) play(t *testing.T, b breaks) (moments int) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSite(t)
 		s.isDir = b.isDir
 		if st.confirms {
@@ -91,13 +93,11 @@ func (st story) play(t *testing.T, b breaks) (moments int) {
 
 func TestAChangeEndsRightWheneverThePowerIsCut(t *testing.T) {
 	for _, st := range stories {
-		t.Run(st.name, func(t *testing.T) {
-			t.Parallel()
+		spread.Run(t, st.name, func(t *testing.T) {
 			moments := st.play(t, breaks{})
 			t.Log(moments, "moments")
 			for at := 1; at <= moments; at++ {
 				t.Run(fmt.Sprint("moment ", at), func(t *testing.T) {
-					t.Parallel()
 					for _, b := range st.breaksAt(at) {
 						st.play(t, b)
 					}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/testing/spread"
 )
 
 var firstSeed, seeds = flag.Uint64("first", 1, "the first seed of the random lives"), flag.Uint64("seeds", 150, "how many random lives to run")
@@ -33,8 +34,7 @@ type life struct {
 
 func TestSeededLivesKeepTheAgentsRules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+		spread.Run(t, fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			atSite(t, time.Duration(random.IntN(2))*within, func(s *site) {
 				l := &life{site: s, random: random, contents: map[ledgerlock.Hash]string{}}

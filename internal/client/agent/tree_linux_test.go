@@ -16,12 +16,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/spread"
 )
 
 func TestADirectoryIsNeverAMixWheneverThePowerIsCut(t *testing.T) {
 	for _, st := range []story{stories[0], stories[3], stories[8], stories[9]} {
-		t.Run(st.name, func(t *testing.T) {
-			t.Parallel()
+		spread.Run(t, st.name, func(t *testing.T) {
 			for at := range st.play(t, breaks{isDir: true}) {
 				all := st.breaksAt(at + 1)
 				if !*everyCut {

@@ -6,11 +6,11 @@ import (
 	"io"
 	"iter"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -41,7 +41,7 @@ func (m hungMount) List(context.Context, string, string) iter.Seq2[blob.Object, 
 }
 
 func TestEveryCallOfADirectoryThatHangsEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		mount := hungMount{server: make(chan struct{})}
 		defer close(mount.server)
 		s := timedStore{detach(mount), time.Second}

@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -24,7 +24,7 @@ func (b *bucketDownUntil) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestALinkReaderOutlastsAnOutageOnceItHasReachedTheBucket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		bucket := new(bucketDownUntil)
 		r := &LinkReader{transport: bucket}
 		opensDespite := func(outage time.Duration) bool {

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -85,7 +85,7 @@ func TestSlowNodeSendsNoSignOfLife(t *testing.T) {
 }
 
 func TestEachSignComesBeforeThePatienceForItEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		node, client := net.Pipe()
 		stop, overdue := sendSigns(node, func(time.Time) time.Duration { return 0 }, func() bool { return true }), time.Now().Add(850*time.Millisecond)
 		time.AfterFunc(MaxDial, func() {

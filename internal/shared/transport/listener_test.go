@@ -8,10 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -138,7 +138,7 @@ func TestFailedHandshakesGiveTheirSlotBack(t *testing.T) {
 }
 
 func TestHandshakeThatHasBegunGoesAheadOfNewOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := oneSlot()
 		begun := take(l)
 		begun.pause()
@@ -150,14 +150,14 @@ func TestHandshakeThatHasBegunGoesAheadOfNewOnes(t *testing.T) {
 				next.end()
 			}()
 		}
-		synctest.Wait()
+		bubble.Wait()
 		go func() {
 			if begun.resume(); entered > 1 {
 				t.Errorf("it waited for %d new ones", entered)
 			}
 			begun.end()
 		}()
-		synctest.Wait()
+		bubble.Wait()
 		ahead.end()
 	})
 }

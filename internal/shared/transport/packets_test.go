@@ -5,10 +5,10 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -38,7 +38,7 @@ func TestTheEndOfAHandshakeSharesTheFirstWrite(t *testing.T) {
 }
 
 func TestALongWaitTakesOneWriteOfSigns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const wait = 7 * time.Second
 		node, client := net.Pipe()
 		counter, end := &writeCounter{Conn: node}, time.Now().Add(wait)

@@ -1,6 +1,7 @@
 // Package spread runs a package's tests side by side, each in a process of its own. It is for tests only.
 //
-// A simulated test can't call t.Parallel, because it seeds crypto/rand for its whole process.
+// A simulated test can't call t.Parallel, because it seeds crypto/rand for its whole process. Tests in bubbles can, but under the
+// race detector they would share one processor.
 package spread
 
 import (
@@ -11,9 +12,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -50,6 +53,34 @@ func Main(m *testing.M, longest ...string) {
 		os.Exit(1)
 	}
 	fmt.Println(marker() + "PASS")
+}
+
+// subtestFailed lets -failfast stop the parallel subtests that still wait for their turn.
+var subtestFailed atomic.Bool
+
+// Run is t.Run for a parallel subtest, which gets a process of its own. Its name must be the same in every process.
+func Run(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		if os.Getenv(childVariable) != "" || needsOneProcess() {
+			test(t)
+			return
+		}
+		if value[bool]("test.failfast") && subtestFailed.Load() {
+			t.Skip("an earlier subtest has failed")
+		}
+		pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+		out, err := child(t.Context(), "-test.run="+pattern, "-test.count=1", "-test.v=true").CombinedOutput()
+		switch {
+		case err == nil && bytes.Contains(out, []byte("--- PASS: "+t.Name()+" ")):
+			t.Logf("%s", out)
+		case err == nil && bytes.Contains(out, []byte("--- SKIP: "+t.Name()+" ")):
+			t.Skipf("%s", out)
+		default:
+			subtestFailed.Store(true)
+			t.Fatalf("its process did not pass it (%v):\n%s", err, out)
+		}
+	})
 }
 
 // Width is how many processes a test may keep busy: the value of -parallel, which defaults to the number of cores.

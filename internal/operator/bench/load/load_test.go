@@ -6,8 +6,9 @@ import (
 	"math"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/bubble"
 )
 
 // offer runs a stream for 10 s of virtual time. It must be called in a bubble.
@@ -28,7 +29,7 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 }
 
 func TestOffersTheRateAndNeverSharesAnObject(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var busy [100]atomic.Bool
 		s := offer(t, 2000, 50, func(j Job) {
 			if busy[j.Object].Swap(true) {
@@ -46,7 +47,7 @@ func TestOffersTheRateAndNeverSharesAnObject(t *testing.T) {
 }
 
 func TestAStallCountsAgainstEveryCallThatWasDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		stall := time.Now().Add(5 * time.Second)
 		s := offer(t, 1000, 1, func(j Job) {
 			if j.Due.After(stall) {
@@ -60,7 +61,7 @@ func TestAStallCountsAgainstEveryCallThatWasDue(t *testing.T) {
 }
 
 func TestOverloadCountsCallsThatNeverStarted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var started atomic.Int64
 		s := offer(t, 2000, 10, func(Job) { started.Add(1); time.Sleep(10 * time.Millisecond) })
 		near(t, "the rate", s.PerSecond, 1000, 0.02)
@@ -100,7 +101,7 @@ func overload(t *testing.T, pipelined bool, objects int, patience time.Duration)
 
 func TestAnOverloadStartsEveryCallOnTime(t *testing.T) {
 	for _, pipelined := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := overload(t, pipelined, 1500, 500*time.Millisecond)
 			near(t, "the calls started before the overload", s.Intervals[2].Started, 200, 0.5)
 			near(t, "the calls started in it", s.Intervals[5].Started, 2000, 0.15)
@@ -115,7 +116,7 @@ func TestAnOverloadStartsEveryCallOnTime(t *testing.T) {
 
 func TestAnOverloadCountsCallsThatFindEveryObjectInFlight(t *testing.T) {
 	for _, pipelined := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := overload(t, pipelined, 100, 0)
 			near(t, "the calls dropped", float64(s.AllBusy), 2900, 0.15)
 			near(t, "the median in the overload", s.Intervals[4].P50, 100, 0.05)
@@ -127,7 +128,7 @@ func TestAnOverloadCountsCallsThatFindEveryObjectInFlight(t *testing.T) {
 }
 
 func TestSaturationKeepsEveryWorkerBusy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		near(t, "the rate", offer(t, 0, 10, func(Job) { time.Sleep(10 * time.Millisecond) }).PerSecond, 1000, 0.01)
 	})
 }
@@ -145,7 +146,7 @@ func TestPopularityFollowsZipf(t *testing.T) {
 }
 
 func TestMergeAddsDistributionsAndNeedsEveryPartOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		from := time.Now()
 		encode := func(number int, rate float64, latency time.Duration) []byte {
 			s := offer(t, rate, 50, func(Job) { time.Sleep(latency) })

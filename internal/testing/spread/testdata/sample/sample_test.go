@@ -25,6 +25,13 @@ func meet(t *testing.T, other string) {
 	}
 }
 
+func TestParts(t *testing.T) {
+	spread.Run(t, "passes (once)", TestPasses)
+	spread.Run(t, "skips", TestSkips)
+	spread.Run(t, "dies", TestDies)
+	spread.Run(t, "fails", TestFails)
+}
+
 func TestMeetsLeft(t *testing.T)  { meet(t, "TestMeetsRight") }
 func TestMeetsRight(t *testing.T) { meet(t, "TestMeetsLeft") }
 func TestPasses(t *testing.T)     { t.Run("inner", func(*testing.T) {}) }
