@@ -653,7 +653,7 @@ type Request struct {
 	TurnToken uint64 `protobuf:"fixed64,22,opt,name=turn_token,json=turnToken,proto3" json:"turn_token,omitempty"`
 	// How much longer the caller will wait, or 0 if that is not known. It decides only whether the request gets a turn, or is shed.
 	PatienceMs uint32 `protobuf:"varint,24,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
-	// With patience_ms: when it was sent, by any steady clock that the connection keeps to. It may wrap around, and 0 says nothing.
+	// On a connection: when it was sent, by any steady clock that the client keeps to. It may wrap around, and 0 says nothing.
 	SentMs uint32 `protobuf:"fixed32,460,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	// With prepare: the caller of the write with this ID, or with the turn_token, has given up, so it needs no turn.
 	Abandoned []byte `protobuf:"bytes,25,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
@@ -2233,23 +2233,25 @@ type Reply struct {
 	// A commit gets that or its directory's last Open, whichever has first overtaken it (see Request.beginning).
 	LastOpen *Writer `protobuf:"bytes,1100,opt,name=last_open,json=lastOpen,proto3" json:"last_open,omitempty"`
 	// With fence: this changes with each leader. If a later reply from the log has the same, this one's hints were not behind.
-	Tenure               uint64         `protobuf:"varint,1101,opt,name=tenure,proto3" json:"tenure,omitempty"`
-	KeyGeneration        uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
-	Keys                 *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
-	Contents             []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                                     // one for each receipt, if asked for
-	Route                *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                           // present if the request was forwarded, or with NOT_LEADER
-	Turn                 bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                            // the object's writers are taking turns, so the caller should not pause before its next attempt
-	MoveAfterMs          uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"`        // if not 0, the leader in route invites the client to connect after this long
-	SlowNode             bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`                   // the node that sends this has a slow network or processor, so the client is better off at another
-	CiphertextKept       bool           `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
-	BusyForMs            uint32         `protobuf:"varint,460,opt,name=busy_for_ms,json=busyForMs,proto3" json:"busy_for_ms,omitempty"`              // also in a notice: the node is behind with its reading, so silence for this long is no sign of a failure
-	QueueMs              uint32         `protobuf:"varint,580,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`                      // also in a notice: requests wait about this long in the node that sends this, which is long for this client
-	QueueEnded           bool           `protobuf:"varint,581,opt,name=queue_ended,json=queueEnded,proto3" json:"queue_ended,omitempty"`             // in a notice: they no longer do
-	MoveTo               string         `protobuf:"bytes,461,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`                          // in a notice: the node at this address has far fewer clients
-	Receiving            bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
-	EarliestMs           int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, with TOO_OLD, and in a notice
-	Padding              []byte         `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                                      // answers a ping with wants_padding
-	Missing              *Versions      `protobuf:"bytes,370,opt,name=missing,proto3" json:"missing,omitempty"`                                      // with DAMAGED: not even the receipts of these are left
+	Tenure         uint64    `protobuf:"varint,1101,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	KeyGeneration  uint64    `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
+	Keys           *Keys     `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
+	Contents       []*Sealed `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                                     // one for each receipt, if asked for
+	Route          *Route    `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                           // present if the request was forwarded, or with NOT_LEADER
+	Turn           bool      `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                            // the object's writers are taking turns, so the caller should not pause before its next attempt
+	MoveAfterMs    uint32    `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"`        // if not 0, the leader in route invites the client to connect after this long
+	SlowNode       bool      `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`                   // the node that sends this has a slow network or processor, so the client is better off at another
+	CiphertextKept bool      `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
+	BusyForMs      uint32    `protobuf:"varint,460,opt,name=busy_for_ms,json=busyForMs,proto3" json:"busy_for_ms,omitempty"`              // also in a notice: the node is behind with its reading, so silence for this long is no sign of a failure
+	Credit         *Credit   `protobuf:"bytes,582,opt,name=credit,proto3" json:"credit,omitempty"`                                        // also in a notice: the node that sends this rations new work. Any other reply says that it does not.
+	// Clients of release 0.6 know only these. The first has them hold new commits back, and the second, in a notice, lets them go on.
+	QueueMs              uint32         `protobuf:"varint,580,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
+	QueueEnded           bool           `protobuf:"varint,581,opt,name=queue_ended,json=queueEnded,proto3" json:"queue_ended,omitempty"`
+	MoveTo               string         `protobuf:"bytes,461,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`             // in a notice: the node at this address has far fewer clients
+	Receiving            bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                    // in a notice: a request is taking long to arrive, and more of it has just come
+	EarliestMs           int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // as in Hello; comes with keys, with TOO_OLD, and in a notice
+	Padding              []byte         `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                         // answers a ping with wants_padding
+	Missing              *Versions      `protobuf:"bytes,370,opt,name=missing,proto3" json:"missing,omitempty"`                         // with DAMAGED: not even the receipts of these are left
 	Acknowledged         *Acknowledged  `protobuf:"bytes,371,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	WantsAcknowledgement bool           `protobuf:"varint,372,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"` // with the loss that answers evidence: the caller's name has to acknowledge its epoch too
 	Listing              *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
@@ -2276,7 +2278,7 @@ type Reply struct {
 	LastOwned            uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
 	Ticket               *Ticket        `protobuf:"bytes,1200,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The rest are only for datagrams. Their replies also have what a connection gets in notices: earliest_ms after a loss,
-	// renew, wants_proofs, slow_node, and queue_ms. A queue_ended has the tag of the last reply.
+	// renew, wants_proofs, slow_node, and credit. A credit that comes by itself has the tag of the last reply.
 	Hello      *Hello `protobuf:"bytes,1201,opt,name=hello,proto3" json:"hello,omitempty"`                               // answers a Ping
 	NodesStamp uint32 `protobuf:"fixed32,1202,opt,name=nodes_stamp,json=nodesStamp,proto3" json:"nodes_stamp,omitempty"` // changes whenever that Hello may have other nodes, or renew
 	DueInMs    int64  `protobuf:"varint,1203,opt,name=due_in_ms,json=dueInMs,proto3" json:"due_in_ms,omitempty"`         // with key_generation: as in Keys
@@ -2285,7 +2287,7 @@ type Reply struct {
 	NeedsTicket bool  `protobuf:"varint,1206,opt,name=needs_ticket,json=needsTicket,proto3" json:"needs_ticket,omitempty"`   // its ticket has run out, or only a handshake can judge its holder
 	// With BUSY: the request was served, but its reply is too large for it. It needs padding to this size, or else TLS.
 	NeedsSize uint32 `protobuf:"varint,1207,opt,name=needs_size,json=needsSize,proto3" json:"needs_size,omitempty"`
-	// This answers a copy of a call that the node is still serving. The call's own reply follows.
+	// This answers a call that will wait in the node, or a copy of one that it is still serving. The call's own reply follows.
 	UnderWay bool `protobuf:"varint,1208,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
 	// In a pong: many clients have lately sent a ping with after_silence, so the sender's trouble is not just its own link's.
 	ManySilences bool `protobuf:"varint,1209,opt,name=many_silences,json=manySilences,proto3" json:"many_silences,omitempty"`
@@ -2459,6 +2461,13 @@ func (x *Reply) GetBusyForMs() uint32 {
 		return x.BusyForMs
 	}
 	return 0
+}
+
+func (x *Reply) GetCredit() *Credit {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
 }
 
 func (x *Reply) GetQueueMs() uint32 {
@@ -2762,6 +2771,76 @@ func (x *Reply) GetDepth() uint32 {
 	return 0
 }
 
+// Credit rations a client's new writes, or its new reads. It begins one for each call that it is granted, and holds the others back.
+type Credit struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ForReads bool                   `protobuf:"varint,1,opt,name=for_reads,json=forReads,proto3" json:"for_reads,omitempty"` // otherwise it is for writes
+	Calls    uint32                 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`                       // so many more may begin, which may be none
+	// If no other credit of this kind comes for this long, one call may begin without. If it is 0, this credit changes nothing.
+	LapseMs       uint32 `protobuf:"varint,3,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
+	Number        uint64 `protobuf:"fixed64,4,opt,name=number,proto3" json:"number,omitempty"` // not 0 if it comes by itself, and answers no request. Each is above the last from that node, so a replay is not.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credit) Reset() {
+	*x = Credit{}
+	mi := &file_client_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credit) ProtoMessage() {}
+
+func (x *Credit) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credit.ProtoReflect.Descriptor instead.
+func (*Credit) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Credit) GetForReads() bool {
+	if x != nil {
+		return x.ForReads
+	}
+	return false
+}
+
+func (x *Credit) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *Credit) GetLapseMs() uint32 {
+	if x != nil {
+		return x.LapseMs
+	}
+	return 0
+}
+
+func (x *Credit) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Proof attests a statement: a path to a Merkle root (RFC 6962) that a node has signed.
 type Proof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2781,7 +2860,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2872,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2885,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Proof) GetStatement() []byte {
@@ -2897,7 +2976,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2988,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3001,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Keys) GetSecret() []byte {
@@ -3000,7 +3079,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3091,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3104,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sealed) GetTransaction() *Transaction {
@@ -3071,7 +3150,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3162,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3175,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Route) GetFirst() uint64 {
@@ -3156,7 +3235,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3247,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3260,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Growth) GetClient() uint64 {
@@ -3425,7 +3504,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xf5\x13\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xa2\x14\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3446,7 +3525,8 @@ const file_client_proto_rawDesc = "" +
 	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1c\n" +
 	"\tslow_node\x18\xdd\x01 \x01(\bR\bslowNode\x12(\n" +
 	"\x0fciphertext_kept\x18\xdf\x01 \x01(\bR\x0eciphertextKept\x12\x1f\n" +
-	"\vbusy_for_ms\x18\xcc\x03 \x01(\rR\tbusyForMs\x12\x1a\n" +
+	"\vbusy_for_ms\x18\xcc\x03 \x01(\rR\tbusyForMs\x12+\n" +
+	"\x06credit\x18\xc6\x04 \x01(\v2\x12.ledgerlock.CreditR\x06credit\x12\x1a\n" +
 	"\bqueue_ms\x18\xc4\x04 \x01(\rR\aqueueMs\x12 \n" +
 	"\vqueue_ended\x18\xc5\x04 \x01(\bR\n" +
 	"queueEnded\x12\x18\n" +
@@ -3517,7 +3597,12 @@ const file_client_proto_rawDesc = "" +
 	"OVER_QUOTA\x10\t\x12\v\n" +
 	"\aDAMAGED\x10\n" +
 	"\x12\x12\n" +
-	"\x0eUNACKNOWLEDGED\x10\vJ\x06\b\xaa\x01\x10\xab\x01\"\xfd\x01\n" +
+	"\x0eUNACKNOWLEDGED\x10\vJ\x06\b\xaa\x01\x10\xab\x01\"n\n" +
+	"\x06Credit\x12\x1b\n" +
+	"\tfor_reads\x18\x01 \x01(\bR\bforReads\x12\x14\n" +
+	"\x05calls\x18\x02 \x01(\rR\x05calls\x12\x19\n" +
+	"\blapse_ms\x18\x03 \x01(\rR\alapseMs\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\"\xfd\x01\n" +
 	"\x05Proof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\rR\x04leaf\x12\x16\n" +
@@ -3576,7 +3661,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_client_proto_goTypes = []any{
 	(Hello_Purpose)(0),         // 0: ledgerlock.Hello.Purpose
 	(Reply_Status)(0),          // 1: ledgerlock.Reply.Status
@@ -3597,62 +3682,63 @@ var file_client_proto_goTypes = []any{
 	(*Lookup)(nil),             // 16: ledgerlock.Lookup
 	(*Read)(nil),               // 17: ledgerlock.Read
 	(*Reply)(nil),              // 18: ledgerlock.Reply
-	(*Proof)(nil),              // 19: ledgerlock.Proof
-	(*Keys)(nil),               // 20: ledgerlock.Keys
-	(*Sealed)(nil),             // 21: ledgerlock.Sealed
-	(*Route)(nil),              // 22: ledgerlock.Route
-	(*Growth)(nil),             // 23: ledgerlock.Growth
-	(*Place)(nil),              // 24: ledgerlock.Place
-	(*ConnectionID)(nil),       // 25: ledgerlock.ConnectionID
-	(*OwnAcknowledgement)(nil), // 26: ledgerlock.OwnAcknowledgement
-	(*List)(nil),               // 27: ledgerlock.List
-	(*Watch)(nil),              // 28: ledgerlock.Watch
-	(*Unwatch)(nil),            // 29: ledgerlock.Unwatch
-	(*ContactsCall)(nil),       // 30: ledgerlock.ContactsCall
-	(*LabelsCall)(nil),         // 31: ledgerlock.LabelsCall
-	(*Acknowledge)(nil),        // 32: ledgerlock.Acknowledge
-	(*TicketCall)(nil),         // 33: ledgerlock.TicketCall
-	(*Follow)(nil),             // 34: ledgerlock.Follow
-	(*ClusterStatusCall)(nil),  // 35: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),         // 36: ledgerlock.RotateKeys
-	(*MapChange)(nil),          // 37: ledgerlock.MapChange
-	(*UseRoot)(nil),            // 38: ledgerlock.UseRoot
-	(*Resume)(nil),             // 39: ledgerlock.Resume
-	(*AccessCall)(nil),         // 40: ledgerlock.AccessCall
-	(*ReadRecords)(nil),        // 41: ledgerlock.ReadRecords
-	(*ReadControl)(nil),        // 42: ledgerlock.ReadControl
-	(*NodeStatusCall)(nil),     // 43: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),       // 44: ledgerlock.EvidenceCall
-	(*Keyring)(nil),            // 45: ledgerlock.Keyring
-	(*ControlCall)(nil),        // 46: ledgerlock.ControlCall
-	(*Retention)(nil),          // 47: ledgerlock.Retention
-	(*Release)(nil),            // 48: ledgerlock.Release
-	(*Restate)(nil),            // 49: ledgerlock.Restate
-	(*Acknowledgements)(nil),   // 50: ledgerlock.Acknowledgements
-	(*Versions)(nil),           // 51: ledgerlock.Versions
-	(*Acknowledged)(nil),       // 52: ledgerlock.Acknowledged
-	(*Listing)(nil),            // 53: ledgerlock.Listing
-	(*Followed)(nil),           // 54: ledgerlock.Followed
-	(*Contacts)(nil),           // 55: ledgerlock.Contacts
-	(*LabelPage)(nil),          // 56: ledgerlock.LabelPage
-	(*ClusterStatus)(nil),      // 57: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),         // 58: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),         // 59: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),       // 60: ledgerlock.NodeEvidence
-	(*ControlState)(nil),       // 61: ledgerlock.ControlState
-	(*AccessReply)(nil),        // 62: ledgerlock.AccessReply
-	(*Ticket)(nil),             // 63: ledgerlock.Ticket
+	(*Credit)(nil),             // 19: ledgerlock.Credit
+	(*Proof)(nil),              // 20: ledgerlock.Proof
+	(*Keys)(nil),               // 21: ledgerlock.Keys
+	(*Sealed)(nil),             // 22: ledgerlock.Sealed
+	(*Route)(nil),              // 23: ledgerlock.Route
+	(*Growth)(nil),             // 24: ledgerlock.Growth
+	(*Place)(nil),              // 25: ledgerlock.Place
+	(*ConnectionID)(nil),       // 26: ledgerlock.ConnectionID
+	(*OwnAcknowledgement)(nil), // 27: ledgerlock.OwnAcknowledgement
+	(*List)(nil),               // 28: ledgerlock.List
+	(*Watch)(nil),              // 29: ledgerlock.Watch
+	(*Unwatch)(nil),            // 30: ledgerlock.Unwatch
+	(*ContactsCall)(nil),       // 31: ledgerlock.ContactsCall
+	(*LabelsCall)(nil),         // 32: ledgerlock.LabelsCall
+	(*Acknowledge)(nil),        // 33: ledgerlock.Acknowledge
+	(*TicketCall)(nil),         // 34: ledgerlock.TicketCall
+	(*Follow)(nil),             // 35: ledgerlock.Follow
+	(*ClusterStatusCall)(nil),  // 36: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),         // 37: ledgerlock.RotateKeys
+	(*MapChange)(nil),          // 38: ledgerlock.MapChange
+	(*UseRoot)(nil),            // 39: ledgerlock.UseRoot
+	(*Resume)(nil),             // 40: ledgerlock.Resume
+	(*AccessCall)(nil),         // 41: ledgerlock.AccessCall
+	(*ReadRecords)(nil),        // 42: ledgerlock.ReadRecords
+	(*ReadControl)(nil),        // 43: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),     // 44: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),       // 45: ledgerlock.EvidenceCall
+	(*Keyring)(nil),            // 46: ledgerlock.Keyring
+	(*ControlCall)(nil),        // 47: ledgerlock.ControlCall
+	(*Retention)(nil),          // 48: ledgerlock.Retention
+	(*Release)(nil),            // 49: ledgerlock.Release
+	(*Restate)(nil),            // 50: ledgerlock.Restate
+	(*Acknowledgements)(nil),   // 51: ledgerlock.Acknowledgements
+	(*Versions)(nil),           // 52: ledgerlock.Versions
+	(*Acknowledged)(nil),       // 53: ledgerlock.Acknowledged
+	(*Listing)(nil),            // 54: ledgerlock.Listing
+	(*Followed)(nil),           // 55: ledgerlock.Followed
+	(*Contacts)(nil),           // 56: ledgerlock.Contacts
+	(*LabelPage)(nil),          // 57: ledgerlock.LabelPage
+	(*ClusterStatus)(nil),      // 58: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 59: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 60: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 61: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 62: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 63: ledgerlock.AccessReply
+	(*Ticket)(nil),             // 64: ledgerlock.Ticket
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
 	3,  // 1: ledgerlock.Hello.nodes:type_name -> ledgerlock.NodeList
-	24, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
-	25, // 3: ledgerlock.Hello.connection:type_name -> ledgerlock.ConnectionID
+	25, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
+	26, // 3: ledgerlock.Hello.connection:type_name -> ledgerlock.ConnectionID
 	4,  // 4: ledgerlock.NodeList.disowned:type_name -> ledgerlock.DisownedNodes
 	5,  // 5: ledgerlock.Request.seen:type_name -> ledgerlock.Head
-	26, // 6: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
+	27, // 6: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
 	6,  // 7: ledgerlock.Request.beginning:type_name -> ledgerlock.Writer
-	23, // 8: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
+	24, // 8: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
 	8,  // 9: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
 	11, // 10: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
 	12, // 11: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
@@ -3660,35 +3746,35 @@ var file_client_proto_depIdxs = []int32{
 	15, // 13: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
 	16, // 14: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
 	17, // 15: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	19, // 16: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	27, // 17: ledgerlock.Request.list:type_name -> ledgerlock.List
-	28, // 18: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
-	29, // 19: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	30, // 20: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
-	31, // 21: ledgerlock.Request.labels:type_name -> ledgerlock.LabelsCall
-	19, // 22: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	32, // 23: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	33, // 24: ledgerlock.Request.ticket:type_name -> ledgerlock.TicketCall
-	34, // 25: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	35, // 26: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	36, // 27: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	37, // 28: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	38, // 29: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	39, // 30: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	40, // 31: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	41, // 32: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	42, // 33: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
-	43, // 34: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	44, // 35: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	45, // 36: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	46, // 37: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	20, // 16: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	28, // 17: ledgerlock.Request.list:type_name -> ledgerlock.List
+	29, // 18: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	30, // 19: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	31, // 20: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
+	32, // 21: ledgerlock.Request.labels:type_name -> ledgerlock.LabelsCall
+	20, // 22: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	33, // 23: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	34, // 24: ledgerlock.Request.ticket:type_name -> ledgerlock.TicketCall
+	35, // 25: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	36, // 26: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	37, // 27: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	38, // 28: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	39, // 29: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	40, // 30: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	41, // 31: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	42, // 32: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	43, // 33: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	44, // 34: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	45, // 35: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	46, // 36: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	47, // 37: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
 	9,  // 38: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
 	10, // 39: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	47, // 40: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	48, // 41: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	49, // 42: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	50, // 43: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	25, // 44: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
+	48, // 40: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	49, // 41: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	50, // 42: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	51, // 43: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	26, // 44: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
 	5,  // 45: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
 	6,  // 46: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
 	6,  // 47: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
@@ -3696,36 +3782,37 @@ var file_client_proto_depIdxs = []int32{
 	6,  // 49: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
 	6,  // 50: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
 	5,  // 51: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	28, // 52: ledgerlock.Read.stands_for:type_name -> ledgerlock.Watch
+	29, // 52: ledgerlock.Read.stands_for:type_name -> ledgerlock.Watch
 	1,  // 53: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	19, // 54: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	20, // 54: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
 	5,  // 55: ledgerlock.Reply.head:type_name -> ledgerlock.Head
 	6,  // 56: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
 	6,  // 57: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
-	20, // 58: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	21, // 59: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	22, // 60: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	51, // 61: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	52, // 62: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	53, // 63: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	54, // 64: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	55, // 65: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	56, // 66: ledgerlock.Reply.labels:type_name -> ledgerlock.LabelPage
-	57, // 67: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	58, // 68: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	59, // 69: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	60, // 70: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	61, // 71: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	62, // 72: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 73: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	63, // 74: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
-	2,  // 75: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
-	12, // 76: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	21, // 58: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	22, // 59: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	23, // 60: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	19, // 61: ledgerlock.Reply.credit:type_name -> ledgerlock.Credit
+	52, // 62: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	53, // 63: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	54, // 64: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	55, // 65: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	56, // 66: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	57, // 67: ledgerlock.Reply.labels:type_name -> ledgerlock.LabelPage
+	58, // 68: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	59, // 69: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	60, // 70: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	61, // 71: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	62, // 72: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	63, // 73: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 74: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	64, // 75: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
+	2,  // 76: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
+	12, // 77: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3788,7 +3875,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
