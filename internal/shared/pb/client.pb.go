@@ -1496,6 +1496,7 @@ type Ping struct {
 	About []uint64 `protobuf:"fixed64,1212,rep,packed,name=about,proto3" json:"about,omitempty"`
 	// The client has given up these connections, and their nodes may not have heard of that.
 	Replaces      []*ConnectionID `protobuf:"bytes,1020,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	StandsFor     *Watch          `protobuf:"bytes,2200,opt,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"` // by datagram: renews a lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1562,13 @@ func (x *Ping) GetAbout() []uint64 {
 func (x *Ping) GetReplaces() []*ConnectionID {
 	if x != nil {
 		return x.Replaces
+	}
+	return nil
+}
+
+func (x *Ping) GetStandsFor() *Watch {
+	if x != nil {
+		return x.StandsFor
 	}
 	return nil
 }
@@ -2111,7 +2119,7 @@ type Read struct {
 	Room            uint32 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`                                              // for a node's own reads: unless it is 0, a reply of more bytes comes without its contents
 	TakesCompressed bool   `protobuf:"varint,7,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // otherwise each compressed transaction comes in its plain form
 	Base            *Head  `protobuf:"bytes,8,opt,name=base,proto3" json:"base,omitempty"`                                               // the reader has the contents of this version of the object, so contents may come as differences
-	// A datagram's read stands in for an agent's watch, while that has no connection. Only agent, heartbeat_ms and owes_report count.
+	// A datagram's read stands in for a watch that has no connection. With a lease, the node holds that watch if it names the head.
 	StandsFor     *Watch `protobuf:"bytes,1210,opt,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2259,6 +2267,7 @@ type Reply struct {
 	NoNewRecords         bool           `protobuf:"varint,640,opt,name=no_new_records,json=noNewRecords,proto3" json:"no_new_records,omitempty"` // answers a ReadRecords that has waited in vain
 	LevelInUse           uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`       // answers a Ping
 	Followed             *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
+	Leased               *Leased        `protobuf:"bytes,2200,opt,name=leased,proto3" json:"leased,omitempty"`
 	Contacts             *Contacts      `protobuf:"bytes,710,opt,name=contacts,proto3" json:"contacts,omitempty"`
 	Labels               *LabelPage     `protobuf:"bytes,1800,opt,name=labels,proto3" json:"labels,omitempty"`
 	ClusterStatus        *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
@@ -2564,6 +2573,13 @@ func (x *Reply) GetLevelInUse() uint32 {
 func (x *Reply) GetFollowed() *Followed {
 	if x != nil {
 		return x.Followed
+	}
+	return nil
+}
+
+func (x *Reply) GetLeased() *Leased {
+	if x != nil {
+		return x.Leased
 	}
 	return nil
 }
@@ -3441,13 +3457,15 @@ const file_client_proto_rawDesc = "" +
 	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x120\n" +
 	"\arestate\x18\xf4\x03 \x01(\v2\x13.ledgerlock.RestateH\x00R\arestate\x12K\n" +
 	"\x10acknowledgements\x18\xf3\x02 \x01(\v2\x1c.ledgerlock.AcknowledgementsH\x00R\x10acknowledgementsB\x06\n" +
-	"\x04call\"\xbb\x01\n" +
+	"\x04call\"\xee\x01\n" +
 	"\x04Ping\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
 	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\x12$\n" +
 	"\rafter_silence\x18\xbb\t \x01(\bR\fafterSilence\x12\x15\n" +
 	"\x05about\x18\xbc\t \x03(\x06R\x05about\x125\n" +
-	"\breplaces\x18\xfc\a \x03(\v2\x18.ledgerlock.ConnectionIDR\breplaces\"!\n" +
+	"\breplaces\x18\xfc\a \x03(\v2\x18.ledgerlock.ConnectionIDR\breplaces\x121\n" +
+	"\n" +
+	"stands_for\x18\x98\x11 \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"!\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aas_read\x18\x9c\x04 \x01(\bR\x06asRead\"~\n" +
 	"\x05Split\x12\x14\n" +
@@ -3504,7 +3522,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xa2\x14\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xcf\x14\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3544,7 +3562,8 @@ const file_client_proto_rawDesc = "" +
 	"\x0eno_new_records\x18\x80\x05 \x01(\bR\fnoNewRecords\x12!\n" +
 	"\flevel_in_use\x18\x90\x03 \x01(\rR\n" +
 	"levelInUse\x120\n" +
-	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x121\n" +
+	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12+\n" +
+	"\x06leased\x18\x98\x11 \x01(\v2\x12.ledgerlock.LeasedR\x06leased\x121\n" +
 	"\bcontacts\x18\xc6\x05 \x01(\v2\x14.ledgerlock.ContactsR\bcontacts\x12.\n" +
 	"\x06labels\x18\x88\x0e \x01(\v2\x15.ledgerlock.LabelPageR\x06labels\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
@@ -3719,15 +3738,16 @@ var file_client_proto_goTypes = []any{
 	(*Acknowledged)(nil),       // 53: ledgerlock.Acknowledged
 	(*Listing)(nil),            // 54: ledgerlock.Listing
 	(*Followed)(nil),           // 55: ledgerlock.Followed
-	(*Contacts)(nil),           // 56: ledgerlock.Contacts
-	(*LabelPage)(nil),          // 57: ledgerlock.LabelPage
-	(*ClusterStatus)(nil),      // 58: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),         // 59: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),         // 60: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),       // 61: ledgerlock.NodeEvidence
-	(*ControlState)(nil),       // 62: ledgerlock.ControlState
-	(*AccessReply)(nil),        // 63: ledgerlock.AccessReply
-	(*Ticket)(nil),             // 64: ledgerlock.Ticket
+	(*Leased)(nil),             // 56: ledgerlock.Leased
+	(*Contacts)(nil),           // 57: ledgerlock.Contacts
+	(*LabelPage)(nil),          // 58: ledgerlock.LabelPage
+	(*ClusterStatus)(nil),      // 59: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 60: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 61: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 62: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 63: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 64: ledgerlock.AccessReply
+	(*Ticket)(nil),             // 65: ledgerlock.Ticket
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -3775,44 +3795,46 @@ var file_client_proto_depIdxs = []int32{
 	50, // 42: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
 	51, // 43: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
 	26, // 44: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
-	5,  // 45: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	6,  // 46: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	6,  // 47: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	13, // 48: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	6,  // 49: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	6,  // 50: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	5,  // 51: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	29, // 52: ledgerlock.Read.stands_for:type_name -> ledgerlock.Watch
-	1,  // 53: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	20, // 54: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	5,  // 55: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	6,  // 56: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	6,  // 57: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
-	21, // 58: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	22, // 59: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	23, // 60: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	19, // 61: ledgerlock.Reply.credit:type_name -> ledgerlock.Credit
-	52, // 62: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	53, // 63: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	54, // 64: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	55, // 65: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	56, // 66: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	57, // 67: ledgerlock.Reply.labels:type_name -> ledgerlock.LabelPage
-	58, // 68: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	59, // 69: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	60, // 70: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	61, // 71: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	62, // 72: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	63, // 73: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 74: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	64, // 75: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
-	2,  // 76: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
-	12, // 77: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	29, // 45: ledgerlock.Ping.stands_for:type_name -> ledgerlock.Watch
+	5,  // 46: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	6,  // 47: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	6,  // 48: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	13, // 49: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	6,  // 50: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	6,  // 51: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	5,  // 52: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	29, // 53: ledgerlock.Read.stands_for:type_name -> ledgerlock.Watch
+	1,  // 54: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	20, // 55: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	5,  // 56: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	6,  // 57: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	6,  // 58: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
+	21, // 59: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	22, // 60: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	23, // 61: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	19, // 62: ledgerlock.Reply.credit:type_name -> ledgerlock.Credit
+	52, // 63: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	53, // 64: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	54, // 65: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	55, // 66: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	56, // 67: ledgerlock.Reply.leased:type_name -> ledgerlock.Leased
+	57, // 68: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	58, // 69: ledgerlock.Reply.labels:type_name -> ledgerlock.LabelPage
+	59, // 70: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	60, // 71: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	61, // 72: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	62, // 73: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	63, // 74: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	64, // 75: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 76: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	65, // 77: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
+	2,  // 78: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
+	12, // 79: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

@@ -530,6 +530,7 @@ func (m *Ping) CloneVT() *Ping {
 	r := new(Ping)
 	r.WantsPadding = m.WantsPadding
 	r.AfterSilence = m.AfterSilence
+	r.StandsFor = m.StandsFor.CloneVT()
 	if rhs := m.Padding; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -829,6 +830,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.NoNewRecords = m.NoNewRecords
 	r.LevelInUse = m.LevelInUse
 	r.Followed = m.Followed.CloneVT()
+	r.Leased = m.Leased.CloneVT()
 	r.Contacts = m.Contacts.CloneVT()
 	r.Labels = m.Labels.CloneVT()
 	r.ClusterStatus = m.ClusterStatus.CloneVT()
@@ -2308,6 +2310,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 			return false
 		}
 	}
+	if !this.StandsFor.EqualVT(that.StandsFor) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2826,6 +2831,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.Labels.EqualVT(that.Labels) {
+		return false
+	}
+	if !this.Leased.EqualVT(that.Leased) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4697,6 +4705,20 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StandsFor != nil {
+		size, err := m.StandsFor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.About) > 0 {
 		for iNdEx := len(m.About) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -5396,6 +5418,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Leased != nil {
+		size, err := m.Leased.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Labels != nil {
 		size, err := m.Labels.MarshalToSizedBufferVT(dAtA[:i])
@@ -7280,6 +7316,10 @@ func (m *Ping) SizeVT() (n int) {
 	if len(m.About) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.About)*8)) + len(m.About)*8
 	}
+	if m.StandsFor != nil {
+		l = m.StandsFor.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7743,6 +7783,10 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Labels != nil {
 		l = m.Labels.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Leased != nil {
+		l = m.Leased.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11262,6 +11306,42 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field About", wireType)
 			}
+		case 2200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsFor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StandsFor == nil {
+				m.StandsFor = &Watch{}
+			}
+			if err := m.StandsFor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14482,6 +14562,42 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Labels = &LabelPage{}
 			}
 			if err := m.Labels.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leased", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Leased == nil {
+				m.Leased = &Leased{}
+			}
+			if err := m.Leased.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -220,8 +220,14 @@ type Watch struct {
 	HeartbeatMs     uint32                 `protobuf:"varint,710,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`           // with agent: the longest that the agent stays silent
 	Agent           string                 `protobuf:"bytes,711,opt,name=agent,proto3" json:"agent,omitempty"`                                           // the marker of the report of the agent that watches
 	OwesReport      bool                   `protobuf:"varint,712,opt,name=owes_report,json=owesReport,proto3" json:"owes_report,omitempty"`              // with agent: it has news that it has failed to commit to its report
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On a connection: the client could do without that. A node that is short of room then answers at once, with an empty `leased`.
+	TakesLease bool `protobuf:"varint,2200,opt,name=takes_lease,json=takesLease,proto3" json:"takes_lease,omitempty"`
+	// The rest are for a stands_for. A lease holds the watches of a client that has no connection.
+	Lease         uint64 `protobuf:"fixed64,2201,opt,name=lease,proto3" json:"lease,omitempty"` // drawn at random by the client, and never 0
+	Tag           uint64 `protobuf:"fixed64,2202,opt,name=tag,proto3" json:"tag,omitempty"`     // in a Read: names the watch in that lease. The node sends an empty reply with this tag once the head has moved.
+	WouldConnect  bool   `protobuf:"varint,2203,opt,name=would_connect,json=wouldConnect,proto3" json:"would_connect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watch) Reset() {
@@ -324,6 +330,87 @@ func (x *Watch) GetOwesReport() bool {
 	return false
 }
 
+func (x *Watch) GetTakesLease() bool {
+	if x != nil {
+		return x.TakesLease
+	}
+	return false
+}
+
+func (x *Watch) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Watch) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *Watch) GetWouldConnect() bool {
+	if x != nil {
+		return x.WouldConnect
+	}
+	return false
+}
+
+// Leased is a node's answer to a stands_for with a lease.
+type Leased struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          []uint64               `protobuf:"fixed64,1,rep,packed,name=held,proto3" json:"held,omitempty"` // the tags of all the watches that the lease has
+	Connect       bool                   `protobuf:"varint,2,opt,name=connect,proto3" json:"connect,omitempty"`   // the node has room and time for the client's connection now
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leased) Reset() {
+	*x = Leased{}
+	mi := &file_watch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leased) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leased) ProtoMessage() {}
+
+func (x *Leased) ProtoReflect() protoreflect.Message {
+	mi := &file_watch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leased.ProtoReflect.Descriptor instead.
+func (*Leased) Descriptor() ([]byte, []int) {
+	return file_watch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Leased) GetHeld() []uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Leased) GetConnect() bool {
+	if x != nil {
+		return x.Connect
+	}
+	return false
+}
+
 // Unwatch withdraws the Watch that was sent on this connection with the same tag. It has no answer.
 // It also withdraws a List or a Read of history with that tag, which may then be answered BUSY.
 type Unwatch struct {
@@ -334,7 +421,7 @@ type Unwatch struct {
 
 func (x *Unwatch) Reset() {
 	*x = Unwatch{}
-	mi := &file_watch_proto_msgTypes[3]
+	mi := &file_watch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +433,7 @@ func (x *Unwatch) String() string {
 func (*Unwatch) ProtoMessage() {}
 
 func (x *Unwatch) ProtoReflect() protoreflect.Message {
-	mi := &file_watch_proto_msgTypes[3]
+	mi := &file_watch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +446,7 @@ func (x *Unwatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unwatch.ProtoReflect.Descriptor instead.
 func (*Unwatch) Descriptor() ([]byte, []int) {
-	return file_watch_proto_rawDescGZIP(), []int{3}
+	return file_watch_proto_rawDescGZIP(), []int{4}
 }
 
 // Follow is how a node that holds watches hears of changes from a shard's leader.
@@ -376,7 +463,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_watch_proto_msgTypes[4]
+	mi := &file_watch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +475,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_watch_proto_msgTypes[4]
+	mi := &file_watch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +488,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_watch_proto_rawDescGZIP(), []int{4}
+	return file_watch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Follow) GetToken() uint64 {
@@ -451,7 +538,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_watch_proto_msgTypes[5]
+	mi := &file_watch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +550,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_watch_proto_msgTypes[5]
+	mi := &file_watch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +563,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_watch_proto_rawDescGZIP(), []int{5}
+	return file_watch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Followed) GetToken() uint64 {
@@ -514,7 +601,7 @@ type Listing_Entry struct {
 
 func (x *Listing_Entry) Reset() {
 	*x = Listing_Entry{}
-	mi := &file_watch_proto_msgTypes[6]
+	mi := &file_watch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +613,7 @@ func (x *Listing_Entry) String() string {
 func (*Listing_Entry) ProtoMessage() {}
 
 func (x *Listing_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_watch_proto_msgTypes[6]
+	mi := &file_watch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +683,7 @@ type Follow_Interest struct {
 
 func (x *Follow_Interest) Reset() {
 	*x = Follow_Interest{}
-	mi := &file_watch_proto_msgTypes[7]
+	mi := &file_watch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +695,7 @@ func (x *Follow_Interest) String() string {
 func (*Follow_Interest) ProtoMessage() {}
 
 func (x *Follow_Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_watch_proto_msgTypes[7]
+	mi := &file_watch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +708,7 @@ func (x *Follow_Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow_Interest.ProtoReflect.Descriptor instead.
 func (*Follow_Interest) Descriptor() ([]byte, []int) {
-	return file_watch_proto_rawDescGZIP(), []int{4, 0}
+	return file_watch_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Follow_Interest) GetId() uint64 {
@@ -680,7 +767,7 @@ const file_watch_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06writer\x18\x04 \x01(\x04R\x06writer\x12\x19\n" +
 	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12\x19\n" +
-	"\adamaged\x18\xe0\b \x01(\bR\adamagedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xa4\x02\n" +
+	"\adamaged\x18\xe0\b \x01(\bR\adamagedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\x96\x03\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
@@ -692,7 +779,15 @@ const file_watch_proto_rawDesc = "" +
 	"\fheartbeat_ms\x18\xc6\x05 \x01(\rR\vheartbeatMs\x12\x15\n" +
 	"\x05agent\x18\xc7\x05 \x01(\tR\x05agent\x12 \n" +
 	"\vowes_report\x18\xc8\x05 \x01(\bR\n" +
-	"owesReport\"\t\n" +
+	"owesReport\x12 \n" +
+	"\vtakes_lease\x18\x98\x11 \x01(\bR\n" +
+	"takesLease\x12\x15\n" +
+	"\x05lease\x18\x99\x11 \x01(\x06R\x05lease\x12\x11\n" +
+	"\x03tag\x18\x9a\x11 \x01(\x06R\x03tag\x12$\n" +
+	"\rwould_connect\x18\x9b\x11 \x01(\bR\fwouldConnect\"6\n" +
+	"\x06Leased\x12\x12\n" +
+	"\x04held\x18\x01 \x03(\x06R\x04held\x12\x18\n" +
+	"\aconnect\x18\x02 \x01(\bR\aconnect\"\t\n" +
 	"\aUnwatch\"\xf1\x01\n" +
 	"\x06Follow\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12-\n" +
@@ -722,20 +817,21 @@ func file_watch_proto_rawDescGZIP() []byte {
 	return file_watch_proto_rawDescData
 }
 
-var file_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_watch_proto_goTypes = []any{
 	(*List)(nil),            // 0: ledgerlock.List
 	(*Listing)(nil),         // 1: ledgerlock.Listing
 	(*Watch)(nil),           // 2: ledgerlock.Watch
-	(*Unwatch)(nil),         // 3: ledgerlock.Unwatch
-	(*Follow)(nil),          // 4: ledgerlock.Follow
-	(*Followed)(nil),        // 5: ledgerlock.Followed
-	(*Listing_Entry)(nil),   // 6: ledgerlock.Listing.Entry
-	(*Follow_Interest)(nil), // 7: ledgerlock.Follow.Interest
+	(*Leased)(nil),          // 3: ledgerlock.Leased
+	(*Unwatch)(nil),         // 4: ledgerlock.Unwatch
+	(*Follow)(nil),          // 5: ledgerlock.Follow
+	(*Followed)(nil),        // 6: ledgerlock.Followed
+	(*Listing_Entry)(nil),   // 7: ledgerlock.Listing.Entry
+	(*Follow_Interest)(nil), // 8: ledgerlock.Follow.Interest
 }
 var file_watch_proto_depIdxs = []int32{
-	6, // 0: ledgerlock.Listing.entries:type_name -> ledgerlock.Listing.Entry
-	7, // 1: ledgerlock.Follow.add:type_name -> ledgerlock.Follow.Interest
+	7, // 0: ledgerlock.Listing.entries:type_name -> ledgerlock.Listing.Entry
+	8, // 1: ledgerlock.Follow.add:type_name -> ledgerlock.Follow.Interest
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -754,7 +850,7 @@ func file_watch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watch_proto_rawDesc), len(file_watch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
