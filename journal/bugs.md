@@ -756,6 +756,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [grown-cluster-never-balances](bugs/grown-cluster-never-balances.md): `shard list --wait` waited for a split or a move that had no room.
 - [overtaken-emergency-is-no-emergency](bugs/overtaken-emergency-is-no-emergency.md): An emergency rotation that plain ones overtook was not made, or was listed twice.
 - [overtaken-rotation-is-not-logged](bugs/overtaken-rotation-is-not-logged.md): A plain rotation that the schedule overtook was missing from the admin log.
+- [planned-removal-drops-tickets](bugs/planned-removal-drops-tickets.md): The planned removal of a node stalled a fleet.
 - [removal-waits-for-another-zone](bugs/removal-waits-for-another-zone.md): The manual did not say that a removal waits for a node of another zone.
 - [removed-nodes-block-accept-loss](bugs/removed-nodes-block-accept-loss.md): After `node remove` of two dead nodes, `accept-loss` could never finish.
 - [rerun-from-combined-forks-replicas](bugs/rerun-from-combined-forks-replicas.md): An accept-loss that went on from another backup forked the replicas.

@@ -12,6 +12,6 @@ Independent testing saw the same after `node remove --folder-destroyed`, which a
 One server core [completes about 600 handshakes a second](../starved-fleets.md#the-causes).
 
 **Why it is open.** Spreading the handshakes out would only make the calls wait longer, and no call may use the old ticket meanwhile. A fix needs a cheaper proof of a client's own key than a handshake.
-A removal need not drop the key if the admin confirms in the same command that the folder is destroyed (`mayHaveLeaked` in `control/tickets.go`). That is not built.
+A removal [no longer drops the key](planned-removal-drops-tickets.md) if the admin confirms from the start that the folder is destroyed.
 
 **Test.** `scenario.TestAnEmergencyRotationLeavesNoCallWaitingForAHandshake` is expected to fail. It imposes the queue of handshakes, and shows only the emergency.

@@ -65,9 +65,12 @@ func changeTicketKeys(state *pb.ControlState, call *pb.TicketKeyChange, before *
 	return alone
 }
 
-// mayHaveLeaked reports whether a call has removed a node, changed the root key, or made an emergency rotation.
+// mayHaveLeaked reports whether a call has changed the root key, made an emergency rotation, or removed a node whose folder may still exist.
 func mayHaveLeaked(state *pb.ControlState, before *pb.ClusterMap, keyring *pb.Keyring) bool {
 	active := state.Keyring.Active
 	emergency := active != keyring.GetActive() && active != keyring.GetNext()
-	return emergency || Root(state.Keyring) != seal.RootOf(state.TicketKeys[0].Wrapped) || len(state.Map.FormerNodes) > len(before.FormerNodes)
+	leftFolder := slices.ContainsFunc(state.Map.FormerNodes[len(before.FormerNodes):], func(n *pb.NodeInfo) bool {
+		return !n.Folder.GetDestroyed() || before.LevelInUse() < pb.Level5
+	})
+	return emergency || Root(state.Keyring) != seal.RootOf(state.TicketKeys[0].Wrapped) || leftFolder
 }

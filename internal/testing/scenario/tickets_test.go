@@ -360,6 +360,19 @@ func TestTicketKeysAreDroppedWheneverOneMayHaveGotOut(t *testing.T) {
 	}
 }
 
+func TestTicketsOutlastTheRemovalOfANodeWhoseFolderIsDestroyed(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	d := c.addNode("d")
+	h := c.newTicketHolder(applianceID)
+	c.nodes = c.nodes[:3]
+	h.isServedBy(c.nodes...)
+	c.change(&pb.MapChange{RemoveNode: d.Name, RemovedFolder: &pb.RemovedFolder{Destroyed: true}})
+	must.Equal(t, c.eventually(func() bool { return c.change(new(pb.MapChange)).Removed(d.Name) }), true)
+	c.RunFor(time.Second)
+	h.isServedBy(c.nodes...)
+}
+
 func TestANodeWithAnOldMapServesNoTicketOfADroppedKey(t *testing.T) {
 	c := newCluster(t, withGateway)
 	c.fill(1, 1)
