@@ -32,6 +32,11 @@ type Status struct {
 	Removals    []Removal    `json:"unfinished_removals,omitempty"`
 	// AccessUnconfirmed is set while a restored cluster serves only its first admin. See ConfirmAccess.
 	AccessUnconfirmed bool `json:"access_unconfirmed,omitempty"`
+
+	// RetryGap is the time in which each client gains a retry, and RetryDepth how many an idle client may make at once.
+	// They follow from the fleet's size and the nodes' cores.
+	RetryGap   time.Duration `json:"retry_gap_ns"`
+	RetryDepth int           `json:"retry_depth"`
 }
 
 // NodeStatus is one node.
@@ -159,6 +164,8 @@ func (c *Client) statusOf(m *pb.ClusterStatus) *Status {
 	s.Level = m.GetMap().LevelInUse()
 	s.UpgradeUnfinished = s.Level < pb.Level
 	s.AccessUnconfirmed = m.GetMap().GetAccess().GetUnconfirmed()
+	tries := m.GetMap().Tries()
+	s.RetryGap, s.RetryDepth = tries.Gap(), int(tries.Depth)
 	if m.GetRotatedMs() != 0 {
 		s.Keys.RotatedAt = time.UnixMilli(m.RotatedMs).UTC()
 	}

@@ -9,12 +9,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// sameLayout reports whether two maps differ in no more than their enrolments, revocations and notes of places.
+// sameLayout reports whether two maps differ in no more than their enrolments, revocations, capacities and notes of places.
 // No plan depends on those, and a script may change them faster than a plan can be made.
 func sameLayout(a, b *pb.ClusterMap) bool {
 	layout := func(m *pb.ClusterMap) *pb.ClusterMap {
 		m = m.CloneVT()
 		m.Version, m.Access, m.Values = 0, nil, slices.DeleteFunc(slices.DeleteFunc(m.Values, register.Owns), pb.NamesPlace)
+		m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return v.Name == pb.CapacityName })
 		return m
 	}
 	return a.Version == b.Version || layout(a).EqualVT(layout(b))

@@ -3,7 +3,7 @@
 //
 // Every node spreads the map (gossip.go), keeps the cluster's time (time.go), takes part in dating a restored
 // cluster (date.go), and can gather a status (status.go, inquiry.go). The node that leads the control group also
-// moves replicas (reconcile.go), and records the feature level (level.go).
+// moves replicas (reconcile.go), and records the feature level (level.go) and the capacity (capacity.go).
 //
 // A node has one Cluster and one Timekeeper. Each has its own goroutines, and any goroutine may call their methods.
 // They see the rest of the node only through Router and Local.
@@ -43,6 +43,8 @@ type Local interface {
 	// Usable reports whether the node can anchor its writes.
 	Usable() bool
 	Space() *pb.Space
+	// Capacity is nil if the node's host has no processors to count.
+	Capacity() *pb.NodeCapacity
 	// AnchoredMap is the version of the newest map that the node has acted on, even before a restart.
 	AnchoredMap() uint64
 	// LeadsControl reports whether the node leads the control group, and LeadingControl returns that group's state if so.
@@ -78,6 +80,7 @@ type member struct {
 	usable       atomic.Int64 // This is when the member last said that it can anchor its writes, or 0 if it never has.
 	level        atomic.Pointer[levelReport]
 	space        atomic.Pointer[pb.Space]
+	capacity     atomic.Pointer[pb.NodeCapacity]
 }
 
 // New returns a Cluster that knows no nodes until its first FollowMap.

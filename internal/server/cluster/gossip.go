@@ -48,6 +48,7 @@ func (c *Cluster) Gossip() {
 func (p *member) heartbeat() {
 	c := p.cluster
 	if p.Id == c.ID {
+		p.capacity.Store(c.local.Capacity())
 		p.noteUsable(c.local.Usable())
 		p.noteLevel(pb.Level)
 	}
@@ -107,6 +108,7 @@ func (p *member) exchangeMaps(more func() bool) {
 		c.router.Learn(theirs.Map)
 		p.noteLevel(theirs.Level)
 		p.space.Store(theirs.Space)
+		p.capacity.Store(theirs.Capacity)
 		if p.noteUsable(theirs.Usable); theirs.Version >= c.Map().Version && !fetching && !sending && !more() {
 			return
 		}
@@ -147,7 +149,7 @@ func (c *Cluster) ServeMap(conn *transport.Conn) error {
 			c.NoteMove(p.Name, theirs.Moved)
 		}
 		ours := c.newsFor(theirs)
-		ours.Space = c.local.Space()
+		ours.Space, ours.Capacity = c.local.Space(), c.local.Capacity()
 		conn.Send(ours)
 	}
 }

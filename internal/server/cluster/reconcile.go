@@ -20,11 +20,12 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 	var idle *pb.ClusterMap  // There was nothing to do for this map.
 	var was []control.Health // These were the nodes' healths at that time.
 	var idleUntil time.Duration
+	var fleet census
 	outgrown := control.Outgrown{}
 	for host.Sleep(ctx, c.Runtime, c.Election/8) {
 		now, r := c.Runtime.Elapsed(), c.roster.Load()
 		if c.local.LeadingControl().GetMap() == nil {
-			since = now
+			since, fleet = now, census{}
 			continue
 		}
 		var healths []control.Health
@@ -38,6 +39,7 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 			continue
 		}
 		c.recordLevel(ctx, r)
+		c.recordCapacity(ctx, r, healths, &fleet)
 		if now-since < c.Election || r.ClusterMap == idle && slices.Equal(healths, was) && now < idleUntil {
 			continue
 		}

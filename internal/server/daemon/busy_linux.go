@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"os"
+
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -24,4 +26,20 @@ func processorTimes() (busy, all float64) {
 		}
 	}
 	return busy, all
+}
+
+// allowedProcessors returns the ID of the running kernel, which containers share, and the numbers of the processors that this process may use.
+// It returns nothing if the system does not tell.
+func allowedProcessors() (machine string, numbers []uint32) {
+	var allowed unix.CPUSet
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return "", nil
+	}
+	for number := 0; len(numbers) < allowed.Count(); number++ {
+		if allowed.IsSet(number) {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return string(boot), numbers
 }

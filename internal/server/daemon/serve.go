@@ -41,6 +41,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	if salvage && f.Credentials.Identity.Role != pki.Node {
 		return fmt.Errorf("%s is not a node's folder, so it has nothing to salvage", path)
 	}
+	capacity := capacityOf(f)
 	cores := setThreads(f)
 	self := f.Credentials.Identity
 	log := slog.With("machine", self.Name)
@@ -88,7 +89,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
 		Runtime: host.Real, Network: network, Listener: listener, NoDatagrams: f.NoDatagrams, Logger: log, Monitor: collector{watched, ctx},
 		NewPoller: transport.NewSystemPoller, Loops: eventLoops(cores), Poison: raceDetector,
-		Cores: cores, Pace: paceFor(cores),
+		Cores: cores, Pace: paceFor(cores), Capacity: capacity,
 		ProcessorTimes: processorTimes,
 		StoreFS:        vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
 		MarkLevel: func(level uint32) error {

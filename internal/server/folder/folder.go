@@ -48,6 +48,7 @@ type Folder struct {
 	AsksForAutoResume bool
 	// Only a node has the rest.
 	NoDatagrams bool
+	Packets     uint32 // The network carries so many a second for the fleet. It is 0 for no limit.
 	Signer      *pki.Credentials
 	Map         *pb.ClusterMap
 	Commander   string // This is set in place of the map while the node awaits a restore (awaiting.go).
@@ -169,6 +170,7 @@ func parseConfig(data []byte) (*Folder, error) {
 		Listen     string `toml:"listen"`
 		AutoResume bool   `toml:"auto_resume"`
 		Datagrams  *bool  `toml:"datagrams"`
+		Packets    uint32 `toml:"packets_per_second"`
 	}
 	if err := profile.DecodeTOML(data, &config); err != nil && config.Format <= folderFormat {
 		return nil, err
@@ -179,7 +181,9 @@ func parseConfig(data []byte) (*Folder, error) {
 	if _, err := topology.HostOf(config.Listen); err != nil {
 		return nil, fmt.Errorf("listen: %w", err)
 	}
-	return &Folder{Listen: config.Listen, AsksForAutoResume: config.AutoResume, NoDatagrams: config.Datagrams != nil && !*config.Datagrams}, nil
+	return &Folder{
+		Listen: config.Listen, AsksForAutoResume: config.AutoResume, NoDatagrams: config.Datagrams != nil && !*config.Datagrams, Packets: config.Packets,
+	}, nil
 }
 
 func readCredentials(path, prefix string, ca *pki.CA, roles ...pki.Role) (*pki.Credentials, error) {

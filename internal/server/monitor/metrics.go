@@ -106,6 +106,8 @@ func (s scrape) datagrams(f *pb.NodeFigures) {
 	s.with("transport", "datagram").counter("calls_total", calls, f.Datagrams.Calls)
 	s.with("transport", "tls").counter("calls_total", calls, f.ConnectionCalls)
 	s.counter("hold_backs_total", "Replies that told a client to hold new commits back.", f.HoldBacks)
+	s.gauge("retry_gap_seconds", "The time in which each client gains a retry.", float64(f.GapMs)/1000)
+	s.gauge("retry_depth", "The retries that an idle client may make at once.", float64(f.Depth))
 	s.flag("serves_datagrams", "Whether the node takes calls by UDP.", f.Datagrams.Off == "")
 	s.counter("tickets_total", "Tickets that it has given to clients.", f.Datagrams.Tickets)
 	for _, d := range f.Datagrams.Dropped {

@@ -62,26 +62,29 @@ func (h *handler) ReplyingByDatagram(c *call.Call) {
 	}
 }
 
-// stampReply sums up the greeting that a reply's caller would get. A client that meets a new stamp asks for that (link/news.go).
+// stampReply states the gap and the depth, and sums up the greeting that a reply's caller would get.
+// A client that meets a new stamp asks for that (link/news.go).
 func (h *handler) stampReply(c *call.Call) {
 	from, reply := c.Caller.Sender(), c.Reply
+	if m := h.Map(); m != h.stamp.of {
+		h.stamp = stamp{m, session.NodesStamp(m), m.Tries()}
+	}
+	reply.GapMs, reply.Depth = h.stamp.tries.GapMs, h.stamp.tries.Depth
 	switch hello := reply.Hello; {
 	case hello != nil: // A client keeps a pong's stamp, so that must be no newer than its greeting.
 		reply.NodesStamp = greetingStamp(session.ListStamp(hello.Nodes), hello.Renews, hello.Renew)
 	case from != nil:
-		if m := h.Map(); m != h.stamp.of {
-			h.stamp = stamp{m, session.NodesStamp(m)}
-		}
 		renews := h.issuer.Renews(&from.Who)
 		reply.Renew = renews && h.issuer.Outdated(&from.Who)
 		reply.NodesStamp = greetingStamp(h.stamp.nodes, renews, reply.Renew)
 	}
 }
 
-// stamp sums up the nodes of a map.
+// stamp is what replies say of a map.
 type stamp struct {
 	of    *pb.ClusterMap
 	nodes uint64
+	tries pb.Tries
 }
 
 // greetingStamp covers all of a greeting but the node's own address and the times, which come with keys too. It is never 0.
@@ -98,6 +101,8 @@ func greetingStamp(nodes uint64, renews, renew bool) uint32 {
 
 func (n *node) describeDatagrams(m *pb.NodeFigures) {
 	m.Datagrams = &pb.DatagramFigures{Off: n.tickets.Unserved(), Tickets: n.tickets.Given()}
+	tries := n.Map().Tries()
+	m.GapMs, m.Depth = tries.GapMs, tries.Depth
 	n.frontend.DescribeDatagrams(m.Datagrams)
 	m.ConnectionCalls = n.frontend.ConnectionCalls()
 	m.HoldBacks = n.frontend.HoldBacks()

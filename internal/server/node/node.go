@@ -88,6 +88,8 @@ type Config struct {
 	Pace      host.PaceConfig
 	// Cores is the node's share of its machine. It may be 0, and must be if Pace has no IdleCores.
 	Cores float64
+	// Capacity may be nil. The cluster then states the quickest tries, whatever the size of its fleet.
+	Capacity *pb.NodeCapacity
 }
 
 // What all of a node's stores may keep in memory, and open.

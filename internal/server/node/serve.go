@@ -64,9 +64,10 @@ func (n *node) accept(stream transport.Stream) {
 
 // greeting is what a Hello says of the cluster, apart from the time.
 func (n *node) greeting(who *pki.Identity) *pb.Hello {
+	tries := n.Map().Tries()
 	return &pb.Hello{
 		EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
-		Renews: n.issuer.Renews(who), Renew: n.issuer.Outdated(who),
+		Renews: n.issuer.Renews(who), Renew: n.issuer.Outdated(who), GapMs: tries.GapMs, Depth: tries.Depth,
 	}
 }
 

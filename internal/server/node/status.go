@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// Status describes this node. With the next five methods it implements cluster.Local.
+// Status describes this node. With the methods below it implements cluster.Local.
 func (n *node) Status() *pb.NodeStatus {
 	status := n.health()
 	status.Connections, status.Figures = uint32(n.clients.Served()), n.describeMetrics()
@@ -38,6 +38,7 @@ func (n *node) Status() *pb.NodeStatus {
 
 func (n *node) Links() *reach.Links              { return n.router.Links }
 func (n *node) Space() *pb.Space                 { return n.hosting.Space() }
+func (n *node) Capacity() *pb.NodeCapacity       { return n.config.Capacity }
 func (n *node) Usable() bool                     { return n.hosting.Usable() }
 func (n *node) AnchoredMap() uint64              { return n.log.MapVersion() }
 func (n *node) LeadsControl() bool               { return n.router.Group(control.Group).Leads() }

@@ -174,7 +174,8 @@ func (s *Service) answer(c request) (answered bool) {
 		return true
 	}
 	s.given.Add(1)
-	c.Answer(&pb.Reply{Ticket: t})
+	tries := s.Map().Tries()
+	c.Answer(&pb.Reply{Ticket: t, GapMs: tries.GapMs, Depth: tries.Depth})
 	return true
 }
 

@@ -995,6 +995,7 @@ type MapNews struct {
 	AccessNumber  uint64                 `protobuf:"varint,350,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`   // the last change of the access log that the sender has
 	AccessChanges [][]byte               `protobuf:"bytes,351,rep,name=access_changes,json=accessChanges,proto3" json:"access_changes,omitempty"` // the next ones that the other side lacks
 	Space         *Space                 `protobuf:"bytes,700,opt,name=space,proto3" json:"space,omitempty"`                                      // only in an answer
+	Capacity      *NodeCapacity          `protobuf:"bytes,1214,opt,name=capacity,proto3" json:"capacity,omitempty"`                               // only in an answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1082,13 @@ func (x *MapNews) GetAccessChanges() [][]byte {
 func (x *MapNews) GetSpace() *Space {
 	if x != nil {
 		return x.Space
+	}
+	return nil
+}
+
+func (x *MapNews) GetCapacity() *NodeCapacity {
+	if x != nil {
+		return x.Capacity
 	}
 	return nil
 }
@@ -2751,7 +2759,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rstorage.proto\x1a\x0econtacts.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\n" +
+	"ledgerlock\x1a\x0ecapacity.proto\x1a\rstorage.proto\x1a\x0econtacts.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\n" +
 	"join.proto\x1a\vlinks.proto\x1a\x0eregister.proto\x1a\rtickets.proto\"\xbc\x03\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
@@ -2849,7 +2857,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x02 \x01(\tR\x04zoneB\r\n" +
 	"\v_if_versionB\x15\n" +
 	"\x13_seen_cancellationsB\x0e\n" +
-	"\f_leader_zone\"\xa3\x02\n" +
+	"\f_leader_zone\"\xda\x02\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
@@ -2858,7 +2866,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05moved\x18\x97\x01 \x01(\v2\x16.ledgerlock.NewAddressR\x05moved\x12$\n" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12&\n" +
 	"\x0eaccess_changes\x18\xdf\x02 \x03(\fR\raccessChanges\x12(\n" +
-	"\x05space\x18\xbc\x05 \x01(\v2\x11.ledgerlock.SpaceR\x05space\"\x85\x01\n" +
+	"\x05space\x18\xbc\x05 \x01(\v2\x11.ledgerlock.SpaceR\x05space\x125\n" +
+	"\bcapacity\x18\xbe\t \x01(\v2\x18.ledgerlock.NodeCapacityR\bcapacity\"\x85\x01\n" +
 	"\x05Space\x12\x17\n" +
 	"\x04room\x18\x01 \x01(\x03H\x00R\x04room\x88\x01\x01\x12,\n" +
 	"\x05sizes\x18\x02 \x03(\v2\x16.ledgerlock.Space.SizeR\x05sizes\x1a,\n" +
@@ -3077,19 +3086,20 @@ var file_cluster_proto_goTypes = []any{
 	(*AccessState)(nil),        // 29: ledgerlock.AccessState
 	(*Loss)(nil),               // 30: ledgerlock.Loss
 	(*Release)(nil),            // 31: ledgerlock.Release
-	(*IssuerKey)(nil),          // 32: ledgerlock.IssuerKey
-	(*TicketKey)(nil),          // 33: ledgerlock.TicketKey
-	(*IssuerChange)(nil),       // 34: ledgerlock.IssuerChange
-	(*TicketKeyChange)(nil),    // 35: ledgerlock.TicketKeyChange
-	(*SightingsCall)(nil),      // 36: ledgerlock.SightingsCall
-	(*KeyringStatus)(nil),      // 37: ledgerlock.KeyringStatus
-	(*Sightings)(nil),          // 38: ledgerlock.Sightings
-	(*NodeIdentity)(nil),       // 39: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 40: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 41: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 42: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 43: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 44: ledgerlock.ReplicaFigures
+	(*NodeCapacity)(nil),       // 32: ledgerlock.NodeCapacity
+	(*IssuerKey)(nil),          // 33: ledgerlock.IssuerKey
+	(*TicketKey)(nil),          // 34: ledgerlock.TicketKey
+	(*IssuerChange)(nil),       // 35: ledgerlock.IssuerChange
+	(*TicketKeyChange)(nil),    // 36: ledgerlock.TicketKeyChange
+	(*SightingsCall)(nil),      // 37: ledgerlock.SightingsCall
+	(*KeyringStatus)(nil),      // 38: ledgerlock.KeyringStatus
+	(*Sightings)(nil),          // 39: ledgerlock.Sightings
+	(*NodeIdentity)(nil),       // 40: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 41: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 42: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 43: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 44: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 45: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -3117,41 +3127,42 @@ var file_cluster_proto_depIdxs = []int32{
 	1,  // 22: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
 	5,  // 23: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
 	12, // 24: ledgerlock.MapNews.space:type_name -> ledgerlock.Space
-	27, // 25: ledgerlock.Space.sizes:type_name -> ledgerlock.Space.Size
-	14, // 26: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	1,  // 27: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	32, // 28: ledgerlock.ControlState.issuer:type_name -> ledgerlock.IssuerKey
-	33, // 29: ledgerlock.ControlState.ticket_keys:type_name -> ledgerlock.TicketKey
-	28, // 30: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	10, // 31: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	1,  // 32: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	14, // 33: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	34, // 34: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
-	35, // 35: ledgerlock.ControlCall.ticket_keys:type_name -> ledgerlock.TicketKeyChange
-	36, // 36: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
-	1,  // 37: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	22, // 38: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	21, // 39: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	37, // 40: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	5,  // 41: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	38, // 42: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
-	12, // 43: ledgerlock.NodeStatus.space:type_name -> ledgerlock.Space
-	23, // 44: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	24, // 45: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	39, // 46: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	40, // 47: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	41, // 48: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	42, // 49: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	42, // 50: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 51: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	43, // 52: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	44, // 53: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	14, // 54: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	32, // 25: ledgerlock.MapNews.capacity:type_name -> ledgerlock.NodeCapacity
+	27, // 26: ledgerlock.Space.sizes:type_name -> ledgerlock.Space.Size
+	14, // 27: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	1,  // 28: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	33, // 29: ledgerlock.ControlState.issuer:type_name -> ledgerlock.IssuerKey
+	34, // 30: ledgerlock.ControlState.ticket_keys:type_name -> ledgerlock.TicketKey
+	28, // 31: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	10, // 32: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	1,  // 33: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	14, // 34: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	35, // 35: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
+	36, // 36: ledgerlock.ControlCall.ticket_keys:type_name -> ledgerlock.TicketKeyChange
+	37, // 37: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
+	1,  // 38: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	22, // 39: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	21, // 40: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	38, // 41: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	5,  // 42: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	39, // 43: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
+	12, // 44: ledgerlock.NodeStatus.space:type_name -> ledgerlock.Space
+	23, // 45: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 46: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	40, // 47: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	41, // 48: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	42, // 49: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	43, // 50: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	43, // 51: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 52: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	44, // 53: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	45, // 54: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	14, // 55: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3159,6 +3170,7 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_capacity_proto_init()
 	file_storage_proto_init()
 	file_contacts_proto_init()
 	file_figures_proto_init()

@@ -401,6 +401,7 @@ func (m *MapNews) CloneVT() *MapNews {
 	r.Moved = m.Moved.CloneVT()
 	r.AccessNumber = m.AccessNumber
 	r.Space = m.Space.CloneVT()
+	r.Capacity = m.Capacity.CloneVT()
 	if rhs := m.AccessChanges; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1512,6 +1513,9 @@ func (this *MapNews) EqualVT(that *MapNews) bool {
 		}
 	}
 	if !this.Space.EqualVT(that.Space) {
+		return false
+	}
+	if !this.Capacity.EqualVT(that.Capacity) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3295,6 +3299,18 @@ func (m *MapNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Capacity != nil {
+		size, err := m.Capacity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Space != nil {
 		size, err := m.Space.MarshalToSizedBufferVT(dAtA[:i])
@@ -5362,6 +5378,10 @@ func (m *MapNews) SizeVT() (n int) {
 	}
 	if m.Space != nil {
 		l = m.Space.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Capacity != nil {
+		l = m.Capacity.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -8901,6 +8921,42 @@ func (m *MapNews) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Space = &Space{}
 			}
 			if err := m.Space.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1214:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Capacity == nil {
+				m.Capacity = &NodeCapacity{}
+			}
+			if err := m.Capacity.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

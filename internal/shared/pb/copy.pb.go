@@ -7,6 +7,14 @@ import "bytes"
 // Each UnmarshalVT decodes a copy of the data, so the caller may reuse its buffer.
 // The message's fields share that copy. Keeping one keeps all of it, and appending to one overwrites the next.
 
+func (m *NodeCapacity) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *Capacity) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
 func (m *Retention) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }

@@ -152,7 +152,9 @@ type NodeFigures struct {
 	Datagrams         *DatagramFigures       `protobuf:"bytes,1200,opt,name=datagrams,proto3" json:"datagrams,omitempty"`
 	ConnectionCalls   uint64                 `protobuf:"varint,1201,opt,name=connection_calls,json=connectionCalls,proto3" json:"connection_calls,omitempty"` // clients' calls that came over TLS
 	HoldBacks         uint64                 `protobuf:"varint,1202,opt,name=hold_backs,json=holdBacks,proto3" json:"hold_backs,omitempty"`                   // replies that told a client to hold new commits back
-	Joins             uint64                 `protobuf:"varint,660,opt,name=joins,proto3" json:"joins,omitempty"`                                             // certificates that the node has issued
+	GapMs             uint32                 `protobuf:"varint,1214,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`                               // as the node states them to its clients
+	Depth             uint32                 `protobuf:"varint,1215,opt,name=depth,proto3" json:"depth,omitempty"`
+	Joins             uint64                 `protobuf:"varint,660,opt,name=joins,proto3" json:"joins,omitempty"` // certificates that the node has issued
 	Renewals          uint64                 `protobuf:"varint,661,opt,name=renewals,proto3" json:"renewals,omitempty"`
 	AccessLogBytes    uint64                 `protobuf:"varint,662,opt,name=access_log_bytes,json=accessLogBytes,proto3" json:"access_log_bytes,omitempty"`
 	Watches           uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`                                              // held now
@@ -335,6 +337,20 @@ func (x *NodeFigures) GetConnectionCalls() uint64 {
 func (x *NodeFigures) GetHoldBacks() uint64 {
 	if x != nil {
 		return x.HoldBacks
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetGapMs() uint32 {
+	if x != nil {
+		return x.GapMs
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
 	}
 	return 0
 }
@@ -612,7 +628,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"1\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x93\b\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc2\b\n" +
 	"\vNodeFigures\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x1d\n" +
@@ -638,7 +654,9 @@ const file_figures_proto_rawDesc = "" +
 	"\tdatagrams\x18\xb0\t \x01(\v2\x1b.ledgerlock.DatagramFiguresR\tdatagrams\x12*\n" +
 	"\x10connection_calls\x18\xb1\t \x01(\x04R\x0fconnectionCalls\x12\x1e\n" +
 	"\n" +
-	"hold_backs\x18\xb2\t \x01(\x04R\tholdBacks\x12\x15\n" +
+	"hold_backs\x18\xb2\t \x01(\x04R\tholdBacks\x12\x16\n" +
+	"\x06gap_ms\x18\xbe\t \x01(\rR\x05gapMs\x12\x15\n" +
+	"\x05depth\x18\xbf\t \x01(\rR\x05depth\x12\x15\n" +
 	"\x05joins\x18\x94\x05 \x01(\x04R\x05joins\x12\x1b\n" +
 	"\brenewals\x18\x95\x05 \x01(\x04R\brenewals\x12)\n" +
 	"\x10access_log_bytes\x18\x96\x05 \x01(\x04R\x0eaccessLogBytes\x12\x18\n" +

@@ -104,6 +104,8 @@ func (m *NodeFigures) CloneVT() *NodeFigures {
 	r.Datagrams = m.Datagrams.CloneVT()
 	r.ConnectionCalls = m.ConnectionCalls
 	r.HoldBacks = m.HoldBacks
+	r.GapMs = m.GapMs
+	r.Depth = m.Depth
 	r.Joins = m.Joins
 	r.Renewals = m.Renewals
 	r.AccessLogBytes = m.AccessLogBytes
@@ -365,6 +367,12 @@ func (this *NodeFigures) EqualVT(that *NodeFigures) bool {
 	if this.HoldBacks != that.HoldBacks {
 		return false
 	}
+	if this.GapMs != that.GapMs {
+		return false
+	}
+	if this.Depth != that.Depth {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -606,6 +614,20 @@ func (m *NodeFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.GapMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapMs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.HoldBacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldBacks))
@@ -1113,6 +1135,12 @@ func (m *NodeFigures) SizeVT() (n int) {
 	}
 	if m.HoldBacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldBacks))
+	}
+	if m.GapMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapMs))
+	}
+	if m.Depth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Depth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2130,6 +2158,44 @@ func (m *NodeFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HoldBacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1214:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapMs", wireType)
+			}
+			m.GapMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
+			}
+			m.Depth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Depth |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unique"
 
 	"github.com/RaduBerinde/btreemap"
@@ -91,6 +92,21 @@ func (t *Table) MayLackJoins() bool { return t.unproven }
 
 // Len is the number of names.
 func (t *Table) Len() int { return t.rows.Len() }
+
+// CountLive returns how many names may have a certificate that counts at some time.
+func (t *Table) CountLive(now time.Time) (live int) {
+	for _, r := range t.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
+		// Nothing says when the certificate of a name ends that has only connected, or that renews by itself.
+		unexpired := r.connected
+		if r.rights != 0 {
+			unexpired = t.rights[r.rights].Renews || r.expires > now.Unix()
+		}
+		if unexpired && r.revoked <= r.enrolled {
+			live++
+		}
+	}
+	return live
+}
 
 // Lookup returns what is known of a name, which may be nothing.
 func (t *Table) Lookup(name string) Entry {

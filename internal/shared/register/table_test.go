@@ -84,3 +84,23 @@ func TestALogAddsUpAlikeInBulk(t *testing.T) {
 	must.Equal(t, reflect.DeepEqual(slices.Collect(bulk.Entries("", "")), slices.Collect(plain.Entries("", ""))), true)
 	must.Equal(t, bulk.Len(), 307)
 }
+
+func TestOnlyNamesWithACertificateThatCountsAreLive(t *testing.T) {
+	table, now := NewTable(), unixTime(1000)
+	add := func(name string, expires int64, change func(*Entry)) {
+		e := Entry{Identity: client(name, 0, name)}
+		e.Expires = unixTime(expires)
+		change(&e)
+		table.Add(e)
+	}
+	add("expired", 999, func(*Entry) {})
+	add("revoked", 2000, func(e *Entry) { e.Revoked = 1 })
+	must.Equal(t, table.CountLive(now), 0)
+	add("enrolled", 2000, func(*Entry) {})
+	add("renews", 999, func(e *Entry) { e.Renews = true })
+	add("readmitted", 2000, func(e *Entry) { e.Revoked, e.Enrolled = 1, 1 })
+	connected := Named("connected")
+	connected.Connected = true
+	table.Add(connected)
+	must.Equal(t, table.CountLive(now), 4)
+}

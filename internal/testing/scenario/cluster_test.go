@@ -72,9 +72,10 @@ type server struct {
 	process           *machine.Process
 	err               error // with which it ended
 
-	moved   pb.Addresses  // These are in a node's folder.
-	set     *pb.AnchorSet // This is in an anchor's folder, if that was made for level 2.
-	listens string        // If set, this is where it really is.
+	moved    pb.Addresses     // These are in a node's folder.
+	set      *pb.AnchorSet    // This is in an anchor's folder, if that was made for level 2.
+	capacity *pb.NodeCapacity // If set, a node has this from its next start.
+	listens  string           // If set, this is where it really is.
 
 	tune func(*pebble.Options) // if set, it changes the options of each store that a node opens
 	// These are the bytes of the tables that a node has, and of all that it has written, once countTables is called.
@@ -160,6 +161,7 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 			Pace:      host.PaceConfig{BusyRate: 6 * c.busyRate},
 			TuneStore: s.tuneStore,
 			NewPoller: s.NewPoller,
+			Capacity:  s.capacity,
 
 			RecordsNoNames: !c.recordsNames, ServesOldLevels: !c.raisesLevel,
 		})
