@@ -261,7 +261,8 @@ type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
 	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Select, Waves, MaxFailed, MaxSilent, Watch and Overwrite,
 	// its Timeout, the Hotfixes, the Runs, and the Unchanged objects whose appliances hold it up.
-	// From RevertRollout it has the Unrecovered objects, which are reverted, though an appliance may go on running the change.
+	// From RevertRollout it has the Unrecovered objects, which are reverted, though an appliance may go on running the change,
+	// or which were ChangedBy an earlier rollout that the reverted one has carried on.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
 	// RolloutHotfix is an Object that the plan leaves alone, and the Author of its head, if that is known.
@@ -334,7 +335,7 @@ var (
 	ErrNoRollout = fleet.ErrNoRollout
 	// ErrNoObject means that a rollout has no object to change, or lacks one that it may not create.
 	ErrNoObject = fleet.ErrNoObject
-	// ErrOldAgent means that a rollout has not sent a bundle or an approved change, since an agent may be too old to understand it.
+	// ErrOldAgent means that a write or a rollout has not sent a bundle or an approved change, since an agent may be too old to understand it.
 	ErrOldAgent = fleet.ErrOldAgent
 	// ErrIDInUse means that the ID that was given for a revert belongs to another rollout.
 	ErrIDInUse = fleet.ErrIDInUse

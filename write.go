@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -73,6 +74,17 @@ func checkSize(contents []byte) error {
 	return nil
 }
 
+// needsAgentCheck reports whether some contents would harm an agent that is too old. A rollout makes that check for all its objects at once.
+func (w *op) needsAgentCheck(contents []byte) bool {
+	return envelope.Is(contents) && !w.agentsChecked && w.kind != kindPutAt
+}
+
+func (w *op) checkAgents(ctx context.Context) error {
+	err := w.agents.Check(ctx, w.fleet(0), w.object)
+	w.agentsChecked = err == nil
+	return err
+}
+
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.
 // Head{} creates the object, and a head without a hash compares the version alone.
 // It is a session of its own, so another writer's commit or Open just before it closes it as fenced.
@@ -120,6 +132,9 @@ func (w *op) compute(ctx context.Context) error {
 	}
 	if w.update.contents, w.cause = w.update.next(current); w.cause == nil {
 		w.cause = checkSize(w.update.contents)
+	}
+	if w.cause == nil && w.needsAgentCheck(w.update.contents) {
+		w.cause = w.checkAgents(ctx)
 	}
 	now := w.rt.Elapsed() // Only the function can be too slow for any turn, since a slow read keeps its own.
 	if w.update.took = max(now-read, min(now-start, pb.MaxTurn)); w.cause != nil && w.sent == nil {

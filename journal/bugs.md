@@ -718,7 +718,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [agent-of-deleted-object-is-not-shown](bugs/agent-of-deleted-object-is-not-shown.md): An online appliance whose object was deleted was missing from `fleet status`.
 - [copied-hotfix-blocks-later-changes](bugs/copied-hotfix-blocks-later-changes.md): A hotfix that had been copied to its file blocked every later change.
-- [hold-excuses-earlier-failure](bugs/hold-excuses-earlier-failure.md) (open): A hold excuses a canary that has failed in an earlier rollout.
+- [hold-excuses-earlier-failure](bugs/hold-excuses-earlier-failure.md): A hold excuses a canary that has failed in an earlier rollout.
 - [hotfix-on-skipped-canary-stops-rerun](bugs/hotfix-on-skipped-canary-stops-rerun.md): A hotfix on a skipped canary kept a rollout from finishing.
 - [max-failed-counts-objects](bugs/max-failed-counts-objects.md): The limits counted objects, and not appliances.
 - [moved-agent-stays-off-for-good](bugs/moved-agent-stays-off-for-good.md): An agent that was moved to another object also counted as off, for good.
@@ -732,9 +732,9 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [plan-for-new-appliances-overwrites-fleet](bugs/plan-for-new-appliances-overwrites-fleet.md): A plan for new appliances gave their file to the whole fleet.
 - [printed-command-drops-timeout](bugs/printed-command-drops-timeout.md): The printed command dropped `--timeout`, so a bad wave passed.
 - [repeated-revert-says-undone](bugs/repeated-revert-says-undone.md): A repeated revert said that a change was undone, after it had come back.
-- [report-taken-over-before-first-run](bugs/report-taken-over-before-first-run.md) (open): A writer that takes a report over before a rollout's first run can forge `applied`.
+- [report-taken-over-before-first-run](bugs/report-taken-over-before-first-run.md): A writer that takes a report over before a rollout's first run can forge `applied`.
 - [restarting-exporter-pages-nobody](bugs/restarting-exporter-pages-nobody.md): An exporter that kept dying before its first count raised no alert.
-- [revert-omits-cancelled-runs-canaries](bugs/revert-omits-cancelled-runs-canaries.md) (open): A revert does not name the canaries that a cancelled rollout has changed.
+- [revert-omits-cancelled-runs-canaries](bugs/revert-omits-cancelled-runs-canaries.md): A revert does not name the canaries that a cancelled rollout has changed.
 - [revert-to-rejected-contents-keeps-change](bugs/revert-to-rejected-contents-keeps-change.md): A revert exited 0 while an appliance went on running the change.
 - [reverted-hotfix-is-overwritten](bugs/reverted-hotfix-is-overwritten.md): A rollout of files overwrote a hotfix that a revert had put back.
 - [revoked-appliances-silence-going-off](bugs/revoked-appliances-silence-going-off.md): Revoked appliances silenced the alert for a fleet that goes off.
@@ -742,7 +742,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [runner-of-a-plan-is-refused-its-waves](bugs/runner-of-a-plan-is-refused-its-waves.md): A writer of the whole prefix could not run a stored plan with waves.
 - [show-keeps-returned-appliance-silent](bugs/show-keeps-returned-appliance-silent.md): `rollouts show` kept an appliance silent after it had come back.
 - [shown-clone-is-forgotten](bugs/shown-clone-is-forgotten.md): The fleet's status lost sight of a clone that it had shown.
-- [single-write-sends-envelope-to-old-agent](bugs/single-write-sends-envelope-to-old-agent.md) (open): The library's single writes send an envelope to an agent older than 0.6.
+- [single-write-sends-envelope-to-old-agent](bugs/single-write-sends-envelope-to-old-agent.md): The library's single writes send an envelope to an agent older than 0.6.
 - [small-wave-after-ring-is-dropped](bugs/small-wave-after-ring-is-dropped.md): A numbered wave after a ring was dropped.
 - [stopped-alert-ends-after-ten-plans](bugs/stopped-alert-ends-after-ten-plans.md): The alert for a stopped rollout ended after ten more plans.
 - [table-rows-with-hash-are-dropped](bugs/table-rows-with-hash-are-dropped.md): A table's row was dropped if its first cell started with #.
@@ -1032,6 +1032,10 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [root-makes-state-directory-its-own](bugs/root-makes-state-directory-its-own.md): A command that ran as root made a state directory that its user could not enter.
 - [typescript-stuck-on-silent-node](bugs/typescript-stuck-on-silent-node.md): With short time-outs, the TypeScript client never left a silent node.
+
+## `shared/pb`
+
+- [race-detector-dies-in-a-bubble](bugs/race-detector-dies-in-a-bubble.md): The race detector now and then ended a test that uses a fake clock.
 
 ## `shared/register`
 

@@ -44,7 +44,7 @@ too_old or unknown there. An object also counts, as lost, if a loss may have tak
 appliance then keeps until you commit a new one. One that has moved on may still hold the change, unless it is deleted or
 has its earlier contents again. With --json that is may_hold_change, and reverts in the last line is the rollout's ID.
 It also counts unrecovered_objects: those with an appliance that rejects the earlier contents, or has never applied them and
-stays silent for --timeout.`
+stays silent for --timeout, and those that keep the change of an unfinished rollout which this one has carried on.`
 
 	FleetFormat = `
 

@@ -1,6 +1,6 @@
 # A hold excuses a canary that has failed in an earlier rollout
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -17,12 +17,12 @@ A canary whose object gets a new version is judged by its report on that version
 
 ## Fix
 
-None yet. Release a failed canary's hold before the next rollout.
+An appliance that is held or off counts as failed if it has tried nothing since it failed, and only unfinished rollouts in waves have made the versions since. The widened model showed that switching the canary off had the same effect as a hold.
 
 ## Test
 
-`scenario.TestAHoldExcusesNoCanaryThatHasFailedInAnUnfinishedRollout`, which is expected to fail
+`scenario.TestAHoldExcusesNoCanaryThatHasFailedInAnUnfinishedRollout`, `scenario.TestARevertEndsTheFailureOfACanaryThatIsHeld`, and `rollouts.PlayPipeline`
 
 ## Cost
 
-A change that a canary has rejected can reach the next wave.
+A rollout that mends the change also stops for such a canary, until that is back, the change is reverted, or `--max-failed` allows for it. An appliance whose last try failed takes one more read.

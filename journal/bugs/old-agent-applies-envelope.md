@@ -25,4 +25,4 @@ A second round of testing found that a revert did not check, and that an agent o
 
 ## Cost
 
-Sending an envelope takes a listing, which needs every shard, and two reads for each of its agents. Each upgraded agent commits its report once. The library's calls on single objects, and so the gateway, [don't check](single-write-sends-envelope-to-old-agent.md).
+Sending an envelope takes a listing, which needs every shard, and two reads for each of its agents. Each upgraded agent commits its report once. The library's calls on single objects [came later](single-write-sends-envelope-to-old-agent.md).

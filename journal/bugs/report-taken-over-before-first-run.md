@@ -1,6 +1,6 @@
 # A writer that takes a report over before a rollout's first run can forge `applied`
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,15 @@ The latest author of a marker owns its report until the first run in waves recor
 
 ## Fix
 
-None yet. Give write access to the prefix only to those whom you trust with its reports.
+The run asks the nodes about each marker that has been written more than once. If an earlier author is online as that agent, or was the last to be, it stays the owner. Nodes now give every name under which an agent is online, and many connections of one name hide no other.
+
+Recording the owners in the plan would only have moved the hole to before the plan, and would stop a stored plan for every replacement. Requiring that the earlier name be revoked would stop each fleet that has moved from a shared name to one for each appliance, and a writer could still delete the report.
 
 ## Test
 
-`scenario.TestAWriterThatTakesAReportOverBeforeTheFirstRunPassesNoWave`, which is expected to fail
+`scenario.TestAWriterThatTakesAReportOverBeforeTheFirstRunPassesNoWave`, `scenario.TestAWriterThatRunsAnAgentBesideAnAppliancesPassesNoWave`, and the impostors in `rollouts.PlayPipeline`
 
 ## Cost
 
-A harmful change can pass its canaries. Such a writer can also commit to the objects itself.
+One receipt and one contact for each marker that has been written again. A replacement under another name counts as silent in a rollout that begins while the old appliance still seems online.
+A writer that runs an agent for an appliance which is off has replaced it, as far as anyone can tell. Such a writer can also commit to the objects itself.

@@ -1,6 +1,6 @@
 # A revert does not name the canaries that a cancelled rollout has changed
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,15 @@ The second rollout skipped the canary as unchanged, and a revert looks only at i
 
 ## Fix
 
-None yet. Revert the cancelled rollout too.
+A revert names each object that keeps the change of a rollout which the reverted one has carried on, and exits 3. That covers a second run which committed to the canaries again, with the same contents or others, and a first run that has finished since.
+
+Naming every object that an unfinished rollout has changed would fail all later reverts of a pipeline, since a cancelled rollout never finishes. So the two plans must share a step: the same version of the same object.
+Reverting those objects too would undo more than was asked for, since the first rollout may have had other changes.
 
 ## Test
 
-`scenario.TestARevertNamesTheCanariesThatACancelledRolloutHasChanged`, which is expected to fail
+`scenario.TestARevertNamesTheCanariesThatACancelledRolloutHasChanged`, `scenario.TestARevertNamesNothingOfAnotherChangeThatWasCancelled`, and `rollouts.PlayPipeline`
 
 ## Cost
 
-Canaries go on running a change that the operator takes for undone.
+After its commits, a revert looks up one or two marks for each plan under its prefix. If any of those is unfinished, it also reads one receipt for each object of its own plan. This was not timed.

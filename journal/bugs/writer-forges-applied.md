@@ -26,4 +26,4 @@ The first fix kept an unfinished rollout's owners for later IDs too, so a replac
 ## Cost
 
 About 13 more bytes for each agent in a rollout in waves. An appliance that gets another name during a rollout vouches only under a new ID.
-A writer can still [take a report over before the rollout](report-taken-over-before-first-run.md), delete one, or write the records of the waves by hand. It can also commit to the objects itself.
+[Taking a report over before the rollout](report-taken-over-before-first-run.md) was fixed later. A writer can still delete one, or write the records of the waves by hand. It can also commit to the objects itself.

@@ -285,21 +285,23 @@ func (r *reportFlags) mention(o ledgerlock.RolloutStatus, nth int) {
 	}
 }
 
-// mentionUnrecovered counts and names the objects whose appliances may go on running a change that has been reverted.
+// mentionUnrecovered counts and names the objects on which a change that has been reverted may still be in effect.
 func (r *reportFlags) mentionUnrecovered(objects []ledgerlock.RolloutStatus) {
 	r.mayHoldChange += len(objects)
 	for _, o := range objects[:min(len(objects), maxNamedMoved)] {
-		switch o.Report {
-		case ledgerlock.RolloutFailed:
+		switch {
+		case o.ChangedBy != ledgerlock.ID{}:
+			cli.Note(r.cmd, "%s: %q keeps the change of rollout %s, which this rollout carried on: revert that too, or roll the right contents out", o.State, o.Object, o.ChangedBy)
+		case o.Report == ledgerlock.RolloutFailed:
 			cli.Note(r.cmd, "failed: an appliance of %q rejects the earlier contents: %q", o.Object, o.Error)
-		case ledgerlock.RolloutHeld:
+		case o.Report == ledgerlock.RolloutHeld:
 			cli.Note(r.cmd, "held: an appliance of %q keeps the change until a technician releases it", o.Object)
 		default:
 			cli.Note(r.cmd, "silent: an appliance of %q has never applied the earlier contents, and has yet to report on them", o.Object)
 		}
 	}
 	if len(objects) > 0 {
-		cli.Note(r.cmd, "the appliances of %s may still run the change: roll out contents that they take, or run this again once they have reported", cli.Plural(len(objects), "object"))
+		cli.Note(r.cmd, "the appliances of %s may still run the change: roll out contents that they take, or run this again once they have recovered", cli.Plural(len(objects), "object"))
 	}
 }
 

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
-	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
-	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -128,42 +125,12 @@ func makeChange(c *cli.Invocation, ch change, read func() ([]byte, error)) (err 
 	if err != nil {
 		return err
 	}
-	if err := checkAgents(c, ch, id); err != nil {
-		return concludeUnsent(c, ch, err)
-	}
 	c.Directory.Hold()
 	v, err := send(c, ch)
 	if err != nil {
 		return concludeUnsent(c, ch, err)
 	}
 	return concludeCommit(c, ch, v)
-}
-
-// checkAgents refuses to send a bundle or an approved change to an agent that may not understand it. A repeat still gets its verdict.
-func checkAgents(c *cli.Invocation, ch change, id ledgerlock.ID) error {
-	if !envelope.Is(ch.contents) {
-		return nil
-	}
-	if id != (ledgerlock.ID{}) {
-		if v, err := c.Lookup(c.Ctx, ch.object, id); err == nil && v.Outcome != ledgerlock.Unknown {
-			return nil
-		}
-	}
-	var old []ledgerlock.Appliance
-	prefix := strings.ToValidUTF8(ch.object[:min(len(ch.object), proof.MaxPlanPrefix)], "")
-	err := c.FleetStatus(c.Ctx, ledgerlock.FleetQuery{Prefix: prefix}, func(a ledgerlock.Appliance) {
-		if a.Object == ch.object && a.OldAgent {
-			old = append(old, a)
-		}
-	})
-	if err != nil {
-		return fmt.Errorf("asking what the object's agents understand: %w", err)
-	}
-	read := func(ctx context.Context, object string, version ledgerlock.Version) ([]byte, error) {
-		value, err := c.GetVersion(ctx, object, version)
-		return value.Contents, err
-	}
-	return fleet.AgentCheck{Labels: c.Labels, Read: read}.Check(c.Ctx, old)
 }
 
 // concludeUnsent ends a run that has sent nothing.

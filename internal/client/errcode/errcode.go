@@ -20,7 +20,7 @@ var known = []struct {
 	errs []error
 }{
 	{"denied", []error{ledgerlock.ErrDenied, profile.ErrNotIssuer, transport.ErrCertificate}},
-	{"invalid", []error{ledgerlock.ErrInvalid, proof.ErrObjectName, ledgerlock.ErrIDInUse, admin.ErrNotRevocable}},
+	{"invalid", []error{ledgerlock.ErrInvalid, proof.ErrObjectName, ledgerlock.ErrIDInUse, ledgerlock.ErrOldAgent, admin.ErrNotRevocable}},
 	{"not_found", []error{ledgerlock.ErrNotFound, ledgerlock.ErrNoRollout, ledgerlock.ErrNoObject, ledgerlock.ErrNoMatch, admin.ErrNoToken}},
 	{"dropped", []error{ledgerlock.ErrDropped}},
 	{"damaged", []error{ledgerlock.ErrDamaged}},

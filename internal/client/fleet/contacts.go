@@ -46,6 +46,8 @@ type Contact struct {
 	watchedReport shortHash
 	// owesEarlier means that the agent is silent in an earlier rollout, so that no wave excuses it.
 	owesEarlier bool
+	// otherNames are those under which the agent is online too.
+	otherNames []string
 	// level is that of the agent's build at its last contact, or 0.
 	level uint32
 }
@@ -105,6 +107,7 @@ func (q *inquiry) fill(ctx context.Context, call *pb.ContactsCall, contacts []Co
 func contactOf(m *pb.Contact, asked time.Duration, now time.Time) Contact {
 	c := Contact{Presence: Unknown, Detail: m.Detail, Name: m.Last.GetName(), Address: m.Last.GetAddress(), found: m.Presence, level: m.Last.GetLevel()}
 	c.stamp, c.sharesReport, c.owesReport = cmp.Or(m.Last.GetStamp(), m.RecordsStamp), m.SharesReport, m.Last.GetOwesReport()
+	c.otherNames = m.OtherNames
 	binary.BigEndian.PutUint64(c.watchedReport[:], m.Last.GetWatchedReport())
 	switch m.Presence {
 	case pb.Contact_ONLINE:

@@ -22,6 +22,8 @@ type Status struct {
 	Version proof.Version `json:"version,omitzero"`
 	// MayHoldChange is set if a revert has found the object Moved, and neither deleted nor back at its contents from before the rollout.
 	MayHoldChange bool `json:"may_hold_change,omitzero"`
+	// ChangedBy is the earlier rollout whose change the object keeps after a revert.
+	ChangedBy proof.ID `json:"changed_by,omitzero"`
 	// Cause is why the state is unknown.
 	Cause error `json:"-"`
 	// Report is what the object's appliance says of that version: Applied, Failed, Scheduled, Held, Off or Silent. Only Show and waves set it.

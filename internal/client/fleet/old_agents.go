@@ -66,41 +66,35 @@ func (v vouchers) cover(name string) bool {
 	return set.Get(VouchKey) == VouchValue
 }
 
-// AgentCheck is what it takes to tell whether an agent that may be old is to get an envelope.
-type AgentCheck struct {
-	Labels func(context.Context) (*label.Directory, error)
-	Read   func(ctx context.Context, object string, version proof.Version) ([]byte, error)
-}
-
-// Refused returns those of some appliances with OldAgent that are to get none. An admin may have vouched for one. And one of
+// refusedOf returns those of some appliances with OldAgent that are to get no envelope. An admin may have vouched for one. And one of
 // an unknown level that runs an envelope already has either opened that, or has no file left to lose.
-func (c AgentCheck) Refused(ctx context.Context, old []Appliance) ([]Appliance, error) {
+func (f Fleet) refusedOf(ctx context.Context, old []Appliance) ([]Appliance, error) {
 	if len(old) == 0 {
 		return nil, nil
 	}
-	vouched, err := readVouchers(ctx, c.Labels)
+	vouched, err := readVouchers(ctx, f.allLabels)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(old, func(a Appliance) bool { return vouched.cover(a.Agent) || c.runsEnvelope(ctx, a) }), nil
+	return slices.DeleteFunc(old, func(a Appliance) bool { return vouched.cover(a.Agent) || f.runsEnvelope(ctx, a) }), nil
 }
 
 // runsEnvelope reports false if it can't tell.
-func (c AgentCheck) runsEnvelope(ctx context.Context, a Appliance) bool {
+func (f Fleet) runsEnvelope(ctx context.Context, a Appliance) bool {
 	if a.level > 0 || a.Applied == 0 {
 		return false
 	}
-	contents, err := c.Read(ctx, a.Object, a.Applied)
+	contents, err := call(ctx, f, func(ctx context.Context) ([]byte, error) { return f.Client.Read(ctx, a.Object, a.Applied) })
 	return err == nil && envelope.Is(contents)
 }
 
-// Check returns ErrOldAgent if any is refused.
-func (c AgentCheck) Check(ctx context.Context, old []Appliance) error {
-	refused, err := c.Refused(ctx, old)
-	if len(refused) > 0 {
-		return refusalOf(refused)
+// collectOld returns a survey's Each.
+func collectOld(old *[]Appliance) func(Appliance) {
+	return func(a Appliance) {
+		if a.OldAgent {
+			*old = append(*old, a)
+		}
 	}
-	return err
 }
 
 func refusalOf(old []Appliance) error {
@@ -111,18 +105,11 @@ func refusalOf(old []Appliance) error {
 // findRefused returns the refused appliances of some objects under a prefix.
 func (f Fleet) findRefused(ctx context.Context, prefix string, only func(object string) bool) ([]Appliance, error) {
 	var old []Appliance
-	err := f.Survey(ctx, Survey{Prefix: prefix, only: only, Progress: func(string, int, int) {}, Each: func(a Appliance) {
-		if a.OldAgent {
-			old = append(old, a)
-		}
-	}})
+	err := f.Survey(ctx, Survey{Prefix: prefix, only: only, Progress: func(string, int, int) {}, Each: collectOld(&old)})
 	if err != nil {
 		return nil, fmt.Errorf("asking what the agents understand: %w", err)
 	}
-	read := func(ctx context.Context, object string, version proof.Version) ([]byte, error) {
-		return call(ctx, f, func(ctx context.Context) ([]byte, error) { return f.Client.Read(ctx, object, version) })
-	}
-	return AgentCheck{f.allLabels, read}.Refused(ctx, old)
+	return f.refusedOf(ctx, old)
 }
 
 // oldAgents is a revert's one survey of them. The job that sets begun makes it, and owns the results until it sets ended.

@@ -34,6 +34,17 @@ func (f Fleet) markPhase(ctx context.Context, p *plan, phase Phase) {
 	}
 }
 
+// partialMark is set on a rollout that finishes though some of its targets have moved, as when another rollout has carried it on.
+const partialMark Phase = "partial"
+
+// markFinished follows a run that has taken every object to its verdict.
+func (r *run) markFinished(ctx context.Context) {
+	if r.counts.Closed > r.counts.Hotfixes {
+		r.markPhase(ctx, r.plan, partialMark)
+	}
+	r.markPhase(ctx, r.plan, PhaseFinished)
+}
+
 // restoredMark is set on a rollout whose revert is being reverted in turn, or has turned out not to work. It ends PhaseReverted.
 const restoredMark Phase = "restored"
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"unique"
 
@@ -66,6 +67,9 @@ func (t *tally) interpret(ctx context.Context, s source, report Authored, sweep 
 			t.needsVouchers.Store(true)
 		}
 	}
+	if err == nil && awaited && (read.status == Held || read.lagging) {
+		err = t.noteEarlierFailure(ctx, s, outcomes, &read, sweep)
+	}
 	read.genuine = true
 	return interpretation{unique.Make(read), owner}, err
 }
@@ -105,6 +109,51 @@ func (t *tally) interpretGenuine(ctx context.Context, s source, outcomes []Outco
 		}
 	}
 	return reading{lagging: true, namesWatches: newest.NamesWatches, trial: newest.trial()}, nil
+}
+
+// noteEarlierFailure looks for a failure among the versions just before, as far back as unfinished rollouts in waves have made those.
+// A revert, a hotfix or a rollout that has finished ends the search, since someone has then dealt with the failure.
+func (t *tally) noteEarlierFailure(ctx context.Context, s source, outcomes []Outcome, read *reading, sweep *sweep) error {
+	if !mayHaveFailedLast(outcomes) || t.log.plan.Change.Reverts != (proof.ID{}) {
+		return nil
+	}
+	for version := s.about.version - 1; version > 0; version-- {
+		receipt, err := t.Client.Receipt(ctx, s.object, version)
+		if err != nil {
+			return unlessGone(err)
+		}
+		maker, err := t.origins.of(ctx, receipt.ID)
+		if err != nil || !maker.unfinished {
+			return err
+		}
+		s.about = &commit{object: s.object, version: version, hash: shortHash(receipt.Head.Hash[:])}
+		o := s.about.outcomeIn(outcomes)
+		if s.about.mayHaveLeft(outcomes) {
+			last, err := t.findLastMention(ctx, s, sweep)
+			if err != nil {
+				return unlessGone(err)
+			}
+			o = s.about.outcomeIn(ParseReport(last.Contents, s.object))
+		}
+		if o.Status == Failed {
+			read.failedBefore = true
+			read.failure = Clip(fmt.Sprintf("it has tried nothing since it failed in the unfinished rollout %s: %s", receipt.ID, o.Error))
+		}
+		if o.hasEnded() {
+			break
+		}
+	}
+	return nil
+}
+
+func (o Outcome) hasEnded() bool { return o.Status == Applied || o.Status == Failed }
+
+// mayHaveFailedLast reports false if a report shows that the last version which its agent tried was no failure.
+func mayHaveFailedLast(outcomes []Outcome) bool {
+	if i := slices.IndexFunc(outcomes, Outcome.hasEnded); i >= 0 {
+		return outcomes[i].Status == Failed
+	}
+	return len(outcomes) == maxOutcomes
 }
 
 // outcomeIn returns the version's outcome, or the zero one.

@@ -37,7 +37,7 @@ type revert struct {
 
 	// These say whether any object has been left without a verdict, and whether any may still hold the change.
 	undecided, leftChange bool
-	// unrecovered means that an appliance may still run the change, though its object has been put back.
+	// unrecovered means that the change may still be in effect, though the objects have been put back.
 	unrecovered bool
 	// putBacks has the objects that hold their earlier contents again, by this revert or not.
 	putBacks []putBack
@@ -96,7 +96,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := r.revertAll(ctx, rate, &report); err != nil {
 		return report, err
 	}
-	if err := r.checkAppliances(ctx, &report); err != nil {
+	if err := r.findUnrecovered(ctx, &report); err != nil {
 		return report, fmt.Errorf("reading the reports: %w", err)
 	}
 	err = r.store(ctx) // There may be room for the plan by now.

@@ -35,16 +35,40 @@ type recovery struct {
 	trial time.Duration
 }
 
-// checkAppliances names the objects whose appliances may go on running the change. It waits up to the idle time-out, and any trial, for those that
-// have yet to say. One that has applied the earlier contents before is waited for only if it is online, and is named only if it fails.
-func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
-	if r.undecided || len(r.putBacks) == 0 {
+// findUnrecovered names what may still hold or run the change, though the revert has done all that it can.
+func (r *revert) findUnrecovered(ctx context.Context, report *Report) error {
+	if r.undecided || len(r.putBacks) == 0 && !r.undone.Change.PerObject {
 		return nil
 	}
-	listed, err := r.listReports(ctx, reportIndex{}, func(Head) {}, nil)
+	var plans planNames
+	listed, err := r.listReports(ctx, reportIndex{}, func(Head) {}, plans.add)
 	if err != nil {
 		return err
 	}
+	running, err := r.checkAppliances(ctx, listed)
+	if err != nil {
+		return err
+	}
+	carried, err := r.findCarried(ctx, plans)
+	if err != nil {
+		return err
+	}
+	found := append(carried, running...)
+	slices.SortStableFunc(found, func(a, b Status) int { return strings.Compare(a.Object, b.Object) })
+	report.Unrecovered = slices.CompactFunc(found, func(a, b Status) bool { return a.Object == b.Object })
+	for _, left := range report.Unrecovered {
+		r.leftChange, r.unrecovered = true, true
+		i, listed := slices.BinarySearchFunc(report.Objects, left.Object, func(s Status, name string) int { return strings.Compare(s.Object, name) })
+		if listed {
+			report.Objects[i].MayHoldChange = true
+		}
+	}
+	return nil
+}
+
+// checkAppliances names the objects whose appliances may go on running the change. It waits up to the idle time-out, and any trial, for those that
+// have yet to say. One that has applied the earlier contents before is waited for only if it is online, and is named only if it fails.
+func (r *revert) checkAppliances(ctx context.Context, listed reportIndex) (running []Status, err error) {
 	var doubted, unheard []recovery
 	for i := range r.putBacks {
 		for _, agent := range listed.on(r.putBacks[i].object) {
@@ -54,12 +78,12 @@ func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
 	for began := r.Runtime.Elapsed(); ; {
 		s := r.contentsSweep(r.ticker("reading reports", len(doubted)))
 		if err := s.run(ctx, len(doubted), func(ctx context.Context, i int) error { return r.readRecovery(ctx, &doubted[i], s) }); err != nil {
-			return err
+			return nil, err
 		}
 		var absent []recovery
 		doubted, absent, err = r.stillDoubted(ctx, doubted)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		unheard = append(unheard, absent...)
 		waited := r.Runtime.Elapsed() - began
@@ -70,26 +94,21 @@ func (r *revert) checkAppliances(ctx context.Context, report *Report) error {
 			break
 		}
 		if !host.Sleep(ctx, r.Runtime, watchPoll) {
-			return context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		}
 	}
 	doubted = append(doubted, unheard...)
 	if err := r.doubtFinals(ctx, doubted); err != nil {
-		return err
+		return nil, err
 	}
-	doubted = slices.DeleteFunc(doubted, func(a recovery) bool { return a.state == Behind })
-	slices.SortStableFunc(doubted, func(a, b recovery) int { return strings.Compare(a.object, b.object) })
-	for _, a := range slices.CompactFunc(doubted, func(a, b recovery) bool { return a.object == b.object }) {
-		r.leftChange, r.unrecovered = true, true
-		i, listed := slices.BinarySearchFunc(report.Objects, a.object, func(s Status, name string) int { return strings.Compare(s.Object, name) })
-		if listed {
-			report.Objects[i].MayHoldChange = true
+	for _, a := range doubted {
+		if a.state != Behind {
+			running = append(running, Status{
+				Object: a.object, State: Reverted, Version: a.head, MayHoldChange: true, Report: a.state, ReportObject: a.report, Error: a.failure,
+			})
 		}
-		report.Unrecovered = append(report.Unrecovered, Status{
-			Object: a.object, State: Reverted, Version: a.head, MayHoldChange: true, Report: a.state, ReportObject: a.report, Error: a.failure,
-		})
 	}
-	return nil
+	return running, nil
 }
 
 // stillDoubted leaves out the appliances that are rid of the change, and sets apart those that are only Behind, and are not online.

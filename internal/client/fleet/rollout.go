@@ -111,7 +111,7 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	}
 	r.counts.Aborted = r.aborts.aborted.Load()
 	if stopped == nil && !r.DryRun && !r.PlanOnly && r.counts.Unknown == 0 && !r.counts.Aborted && r.takesAll() {
-		r.markPhase(ctx, r.plan, PhaseFinished)
+		r.markFinished(ctx)
 	}
 	if stopped != nil && !r.sent && !errors.Is(stopped, errStopped) {
 		return r.counts, stopped

@@ -50,7 +50,8 @@ type Report struct {
 	Runs []Run
 	// Unstored means that a revert has worked without a plan of its own, which the cluster could not take.
 	Unstored bool
-	// Unrecovered are the objects that a revert has put back, though an appliance may go on running the change.
+	// Unrecovered are the objects that a revert has put back, though an appliance may go on running the change,
+	// and those that keep the change of an earlier rollout which the reverted one has carried on.
 	Unrecovered []Status
 	// Others are the objects that a revert leaves out, since the ID has committed other contents there than the rollout's.
 	Others []string

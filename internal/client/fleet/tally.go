@@ -99,6 +99,7 @@ const (
 type tally struct {
 	Fleet
 	log      *waveLog
+	origins  *origins
 	contacts map[nameKey]contactState // These are keyed by the marker.
 	// moved has the heads of the objects that have gone on from their commits, as of the last listing.
 	moved map[string]Head
@@ -144,6 +145,8 @@ type reading struct {
 	status     State
 	failure    string
 	rolledBack bool
+	// failedBefore means that the agent has tried no version since it failed in a rollout that is unfinished. The failure is that one.
+	failedBefore bool
 	// trial is how long the agent tests the version that it is confirming. That may be an earlier one, for which this one waits.
 	trial time.Duration
 	// oldAgent is the agent's name if the status is Applied, and if it may be so old that it is still on trial.
@@ -189,7 +192,7 @@ const (
 )
 
 func (f Fleet) newTally(log *waveLog) *tally {
-	return &tally{Fleet: f, log: log, moved: map[string]Head{}, provenNew: map[nameKey]bool{}}
+	return &tally{Fleet: f, log: log, origins: f.newOrigins(), moved: map[string]Head{}, provenNew: map[nameKey]bool{}}
 }
 
 // said returns the last reading of a source, or the zero one.
@@ -257,6 +260,9 @@ func (t *tally) statusOf(listed reportIndex, c commit) Status {
 			worst, status.Report, status.Silence = weight, report, silence
 			status.ReportObject, status.ReportAuthor = s.report, said.author
 			status.Error, status.RolledBack = said.failure, said.rolledBack
+			if said.failedBefore && report != Failed {
+				status.Error = ""
+			}
 		}
 	}
 	for s := range t.sourcesOf(listed, []commit{c}) {
@@ -284,7 +290,10 @@ func (s source) weigh() (weight, State, Silence) {
 		return agentOff, Off, ""
 	case stake == inherited && silence == MaybeOff && s.absence.mayExcuse():
 		// The maker may never finish, so its record must outlast the nodes' memory. Only a return that they have seen ends it.
-		return agentOff, Off, ""
+		weight, report, silence = agentOff, Off, ""
+	}
+	if said.failedBefore && (weight == agentHeld || weight == agentOff) { // This version may still have what it failed on.
+		return agentFailed, Failed, ""
 	}
 	return weight, report, silence
 }

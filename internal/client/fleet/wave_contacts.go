@@ -40,9 +40,9 @@ func (f Fleet) eachContact(ctx context.Context, agents iter.Seq[reportOn], each 
 	return nil
 }
 
-func (w *waves) contactsOf(ctx context.Context, agents []reportOn) ([]Contact, error) {
+func (f Fleet) contactsOf(ctx context.Context, agents []reportOn) ([]Contact, error) {
 	contacts := make([]Contact, 0, len(agents))
-	err := w.eachContact(ctx, slices.Values(agents), func(_ reportOn, c Contact) { contacts = append(contacts, c) })
+	err := f.eachContact(ctx, slices.Values(agents), func(_ reportOn, c Contact) { contacts = append(contacts, c) })
 	return contacts, err
 }
 

@@ -8,7 +8,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -88,7 +87,7 @@ type waveRecord struct {
 	Stopped bool `json:"stopped,omitzero"`
 	// Terms are for the later runs of a plan that has none.
 	Terms *Terms `json:"terms,omitzero"`
-	// Owners has the versions of some markers before the rollout came to their objects. The first record that has a marker counts.
+	// Owners has the versions of some markers whose authors own the reports in this rollout (owners.go). The first record that has a marker counts.
 	Owners map[nameKey]proof.Version `json:"owners,omitzero"`
 	// Agents has the markers of those whose absence differs from what earlier records say.
 	Agents map[nameKey]absentee `json:"agents,omitzero"`
@@ -122,39 +121,6 @@ func (f Fleet) newWaveLog(p *plan) *waveLog {
 func (l *waveLog) nextName() string { return l.plan.name + waveRecordMark + strconv.Itoa(l.next) }
 
 func (l *waveLog) has(object nameKey) bool { return l.waveOf[object] != 0 }
-
-// hasEnlisted reports whether the owner of any of an object's reports is recorded.
-func (l *waveLog) hasEnlisted(reports []listedReport) bool {
-	return slices.ContainsFunc(reports, func(r listedReport) bool { return l.owners[r.key()] != 0 })
-}
-
-// enlist records who owns the reports on some objects, wherever that has not been done. Any writer of the prefix can take a report over,
-// and could otherwise pass a wave in the name of an appliance that the change has cut off.
-func (l *waveLog) enlist(ctx context.Context, listed reportIndex, objects iter.Seq[target]) error {
-	agents := func(yield func(listedReport) bool) {
-		for t := range objects {
-			reports := listed.on(t.Object)
-			if l.hasEnlisted(reports) {
-				continue
-			}
-			for _, r := range reports {
-				if !r.deleted && !yield(r) {
-					return
-				}
-			}
-		}
-	}
-	for _, batch := range batches(agents, maxKeys) {
-		owners := make(map[nameKey]proof.Version, len(batch))
-		for _, r := range batch {
-			owners[r.key()] = r.marker
-		}
-		if err := l.add(ctx, func() (waveRecord, error) { return waveRecord{Owners: owners}, nil }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // waveOfCommit returns the wave of an object that has committed. If no record has it, as after a run without waves, no gate has passed it.
 func (l *waveLog) waveOfCommit(object string) int {

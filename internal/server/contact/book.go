@@ -32,7 +32,7 @@ const (
 	maxAgentsOfConn = 64
 	// A node remembers the departures of at least maxDepartures agents, and at most twice as many.
 	maxDepartures = 1 << 19
-	// maxSightings is how many connections a node describes for one agent or name.
+	// maxSightings is how many connections a node describes for one agent or name, and for how many further names it describes one.
 	maxSightings = 3
 	// maxOverlaps is how many of its clones are remembered for one connection. The oldest go first.
 	maxOverlaps = 8
@@ -235,7 +235,7 @@ func (b *Book) Sightings(call *pb.SightingsCall) *pb.Sightings {
 	answer := new(pb.Sightings)
 	add := func(index int, visits []visit) {
 		slices.SortStableFunc(visits, func(x, y visit) int { return cmp.Or(cmp.Compare(x.ended, y.ended), cmp.Compare(y.heard, x.heard)) })
-		for _, v := range visits[:min(len(visits), maxSightings)] {
+		for _, v := range toDescribe(visits) {
 			answer.Sightings = append(answer.Sightings, b.describe(index, v))
 		}
 	}
@@ -250,6 +250,17 @@ func (b *Book) Sightings(call *pb.SightingsCall) *pb.Sightings {
 	answer.CompleteForMs = millis(b.Runtime.Elapsed() - b.completeSince)
 	answer.RecordStamp = b.stamp
 	return answer
+}
+
+// toDescribe returns the first few of some visits, and the first of each further name, so that no name can hide another.
+func toDescribe(visits []visit) []visit {
+	chosen := visits[:min(len(visits), maxSightings)]
+	for _, v := range visits[len(chosen):] {
+		if len(chosen) < 2*maxSightings && !slices.ContainsFunc(chosen, func(other visit) bool { return other.name == v.name }) {
+			chosen = append(chosen, v)
+		}
+	}
+	return chosen
 }
 
 func (b *Book) visitsOfAgent(key agentKey) (visits []visit) {

@@ -45,7 +45,7 @@ func judge(sightings []*pb.Sighting, all coverage) *pb.Contact {
 	}
 	switch {
 	case online != nil:
-		return &pb.Contact{Presence: pb.Contact_ONLINE, Last: online}
+		return &pb.Contact{Presence: pb.Contact_ONLINE, Last: online, OtherNames: otherNames(sightings, online.Name)}
 	case all.unanswered != "":
 		return &pb.Contact{Detail: all.unanswered + " does not answer"}
 	case paused:
@@ -64,6 +64,15 @@ func judge(sightings []*pb.Sighting, all coverage) *pb.Contact {
 		c.Presence = pb.Contact_DISCONNECTED
 	}
 	return c
+}
+
+func otherNames(sightings []*pb.Sighting, name string) (others []string) {
+	for _, s := range sightings {
+		if s.Presence == pb.Contact_ONLINE && s.Name != name && !slices.Contains(others, s.Name) {
+			others = append(others, s.Name)
+		}
+	}
+	return others
 }
 
 // findClones returns two sightings in different places, each of which has been heard since the other began.

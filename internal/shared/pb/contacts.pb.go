@@ -245,8 +245,9 @@ type Contact struct {
 	Last     *Sighting              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`     // absent if the last contact is not known
 	Clones   []*Sighting            `protobuf:"bytes,4,rep,name=clones,proto3" json:"clones,omitempty"` // two places in which the agent, or its name, runs at once
 	// With no last contact, this stays the same for as long as no node hears from the agent, and none forgets anything. It is 0 if a node can't say.
-	RecordsStamp  uint32 `protobuf:"fixed32,5,opt,name=records_stamp,json=recordsStamp,proto3" json:"records_stamp,omitempty"`
-	SharesReport  bool   `protobuf:"varint,6,opt,name=shares_report,json=sharesReport,proto3" json:"shares_report,omitempty"` // the clones are of the agent, and not only of its name
+	RecordsStamp  uint32   `protobuf:"fixed32,5,opt,name=records_stamp,json=recordsStamp,proto3" json:"records_stamp,omitempty"`
+	SharesReport  bool     `protobuf:"varint,6,opt,name=shares_report,json=sharesReport,proto3" json:"shares_report,omitempty"` // the clones are of the agent, and not only of its name
+	OtherNames    []string `protobuf:"bytes,7,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`        // those under which the agent is online, beside that of last; unset by nodes of release 0.6
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +322,13 @@ func (x *Contact) GetSharesReport() bool {
 		return x.SharesReport
 	}
 	return false
+}
+
+func (x *Contact) GetOtherNames() []string {
+	if x != nil {
+		return x.OtherNames
+	}
+	return nil
 }
 
 // Sighting is what one node knows of one connection. Its times count back from that node's answer.
@@ -946,14 +954,16 @@ const file_contacts_proto_rawDesc = "" +
 	"\x06agents\x18\x01 \x03(\v2\x13.ledgerlock.ContactR\x06agents\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x03(\rR\n" +
-	"unanswered\"\xca\x02\n" +
+	"unanswered\"\xeb\x02\n" +
 	"\aContact\x128\n" +
 	"\bpresence\x18\x01 \x01(\x0e2\x1c.ledgerlock.Contact.PresenceR\bpresence\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12(\n" +
 	"\x04last\x18\x03 \x01(\v2\x14.ledgerlock.SightingR\x04last\x12,\n" +
 	"\x06clones\x18\x04 \x03(\v2\x14.ledgerlock.SightingR\x06clones\x12#\n" +
 	"\rrecords_stamp\x18\x05 \x01(\aR\frecordsStamp\x12#\n" +
-	"\rshares_report\x18\x06 \x01(\bR\fsharesReport\"K\n" +
+	"\rshares_report\x18\x06 \x01(\bR\fsharesReport\x12\x1f\n" +
+	"\vother_names\x18\a \x03(\tR\n" +
+	"otherNames\"K\n" +
 	"\bPresence\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +

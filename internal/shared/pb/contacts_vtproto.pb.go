@@ -110,6 +110,11 @@ func (m *Contact) CloneVT() *Contact {
 		}
 		r.Clones = tmpContainer
 	}
+	if rhs := m.OtherNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OtherNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -461,6 +466,15 @@ func (this *Contact) EqualVT(that *Contact) bool {
 	}
 	if this.SharesReport != that.SharesReport {
 		return false
+	}
+	if len(this.OtherNames) != len(that.OtherNames) {
+		return false
+	}
+	for i, vx := range this.OtherNames {
+		vy := that.OtherNames[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -990,6 +1004,15 @@ func (m *Contact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OtherNames) > 0 {
+		for iNdEx := len(m.OtherNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherNames[iNdEx])
+			copy(dAtA[i:], m.OtherNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherNames[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.SharesReport {
 		i--
@@ -1686,6 +1709,12 @@ func (m *Contact) SizeVT() (n int) {
 	}
 	if m.SharesReport {
 		n += 2
+	}
+	if len(m.OtherNames) > 0 {
+		for _, s := range m.OtherNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2490,6 +2519,42 @@ func (m *Contact) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SharesReport = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OtherNames = append(m.OtherNames, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,7 @@ import (
 )
 
 // This file takes a pipeline through many rollouts of a repository's files, each under its own ID, with killed and overlapping runs,
-// hotfixes and reverts. Some appliances share an object. It judges every result by what the appliances really run.
+// hotfixes, holds, stolen reports and reverts. Some appliances share an object. It judges every result by what the appliances really run.
 
 // Followers has the number of appliances that follow each object of a Site. The first two objects are in the ring "canary".
 var Followers = []int{1, 2, 1, 3, 1}
@@ -29,6 +29,11 @@ type Site interface {
 	Ship(spec ledgerlock.Rollout, files []string, ended func(ledgerlock.RolloutCounts, error)) (kill func())
 	// Hotfix commits under another name than the pipeline's.
 	Hotfix(object int, contents string)
+	// Hold has a technician hold the appliances of an object, or switch them off, until release is called.
+	Hold(object int, switchedOff bool) (release func())
+	// Impersonate has a writer of the prefix take an object's reports over, and say there that every version is applied.
+	// Its appliances stay in touch, and report nothing, until end is called.
+	Impersonate(object int) (end func())
 	Revert(rollout, id ledgerlock.ID) (ledgerlock.RolloutReport, error)
 	// History returns an object's versions, and Running what its appliances run.
 	History(object int) []Version
@@ -49,6 +54,8 @@ type pipeline struct {
 	// changes are the rollouts and reverts so far, and reverts has the ID of each one's revert.
 	changes []ledgerlock.ID
 	reverts map[ledgerlock.ID]ledgerlock.ID
+	// cancelled has the ID of each run that was killed, by that of the rollout which then shipped the same files.
+	cancelled map[ledgerlock.ID]ledgerlock.ID
 	// copied has the hotfixes that a run has had among its files.
 	copied map[string]bool
 	events []string
@@ -58,11 +65,12 @@ type pipeline struct {
 // PlayPipeline takes so many random steps, and returns how often each kind of result has come up.
 func PlayPipeline(t *testing.T, site Site, random *rand.Rand, steps int) map[string]int {
 	m := &pipeline{Site: site, t: t, random: random, reverts: map[ledgerlock.ID]ledgerlock.ID{}, seen: map[string]int{}, copied: map[string]bool{}}
+	m.cancelled = map[ledgerlock.ID]ledgerlock.ID{}
 	m.files = slices.Repeat([]string{"first"}, len(Followers))
 	m.before = m.files
 	for step := 0; step < steps && !t.Failed(); step++ {
 		object := random.IntN(len(Followers))
-		switch dice := random.IntN(10); {
+		switch dice := random.IntN(12); {
 		case dice < 1:
 			m.note("object %d gets a hotfix", object)
 			m.Hotfix(object, fmt.Sprint("hotfix ", step))
@@ -70,6 +78,10 @@ func PlayPipeline(t *testing.T, site Site, random *rand.Rand, steps int) map[str
 			m.revert(m.changes[max(len(m.changes)-1-random.IntN(3), 0)])
 		case dice < 4:
 			m.shipAndTakeBack(step)
+		case dice < 5:
+			m.shipPastAFailedCanary(step)
+		case dice < 6:
+			m.shipPastAnImpostor(step)
 		default:
 			m.edit(step, object)
 			m.ship()
@@ -126,9 +138,15 @@ func (r *run) succeeded() bool {
 	return r.counts.Stopped == "" && r.counts.Outcome() == ledgerlock.Committed
 }
 
+var canariesFirst = []ledgerlock.RolloutWave{{Selector: "ring=canary"}, {Percent: 100}}
+
+// start draws the waves and the limit, unless the rollout has waves.
 func (m *pipeline) start(spec ledgerlock.Rollout) *run {
-	spec.ID, spec.MaxFailed = m.NewID(), m.random.IntN(3)
-	spec.Waves = [][]ledgerlock.RolloutWave{{{Selector: "ring=canary"}, {Percent: 100}}, {{Objects: 1}, {Percent: 100}}}[m.random.IntN(2)]
+	spec.ID = m.NewID()
+	if spec.Waves == nil {
+		spec.MaxFailed = m.random.IntN(3)
+		spec.Waves = [][]ledgerlock.RolloutWave{canariesFirst, {{Objects: 1}, {Percent: 100}}}[m.random.IntN(2)]
+	}
 	m.note("%s ships %q in the waves %v, with a limit of %d", spec.ID, m.files, spec.Waves, spec.MaxFailed)
 	for _, contents := range m.files {
 		m.copied[contents] = true
@@ -167,8 +185,9 @@ func (m *pipeline) failedOnFiles() (n int) {
 
 // ship runs the pipeline once, and may cancel that for a run under a new ID.
 func (m *pipeline) ship() {
-	if m.random.IntN(4) == 0 {
-		cancelled := m.start(ledgerlock.Rollout{Watch: time.Minute})
+	var cancelled *run
+	if m.random.IntN(3) == 0 {
+		cancelled = m.start(ledgerlock.Rollout{Watch: time.Minute})
 		m.RunFor(settleTime)
 		cancelled.kill()
 		m.RunFor(settleTime)
@@ -196,6 +215,51 @@ func (m *pipeline) ship() {
 	}
 	m.RunFor(settleTime)
 	m.checkViews(r.ID)
+	if cancelled != nil && cancelled.counts == nil {
+		m.cancelled[r.ID] = cancelled.ID
+		if m.random.IntN(2) == 0 {
+			m.revert(r.ID)
+		}
+	}
+}
+
+// shipPastAFailedCanary has a canary fail, and takes it out of action. Later rollouts change its file, and must not pass it.
+func (m *pipeline) shipPastAFailedCanary(step int) {
+	m.before, m.files = m.files, slices.Repeat([]string{fmt.Sprint("bad ", step)}, len(Followers))
+	m.files[0] = fmt.Sprint("good ", step)
+	first := m.start(ledgerlock.Rollout{Waves: canariesFirst, Overwrite: true})
+	m.await(first)
+	m.RunFor(settleTime)
+	heads, switchedOff := m.heads(), m.random.IntN(2) == 0
+	if heads[1] != m.files[1] {
+		return
+	}
+	m.note("the appliances of object 1 are held, or switched off: %v", switchedOff)
+	release := m.Hold(1, switchedOff)
+	for again := range 1 + m.random.IntN(3) {
+		m.files = slices.Clone(m.files)
+		m.files[0], m.files[1] = fmt.Sprint("good ", step, ".", again), fmt.Sprint("bad ", step, ".", again)
+		m.await(m.start(ledgerlock.Rollout{Waves: canariesFirst, Overwrite: true}))
+		m.seen["held"]++
+		if !slices.Equal(m.heads()[2:], heads[2:]) {
+			m.fail("it has passed a canary that has failed")
+		}
+	}
+	release()
+}
+
+// shipPastAnImpostor must not pass a canary whose reports another name has taken over before the plan.
+func (m *pipeline) shipPastAnImpostor(step int) {
+	m.before, m.files = m.files, slices.Repeat([]string{fmt.Sprint("good ", step)}, len(Followers))
+	heads, canary := m.heads(), m.random.IntN(2)
+	m.note("a writer reports for object %d", canary)
+	end := m.Impersonate(canary)
+	m.await(m.start(ledgerlock.Rollout{Waves: canariesFirst, Overwrite: true}))
+	m.seen["impostor"]++
+	if !slices.Equal(m.heads()[2:], heads[2:]) {
+		m.fail("it has passed a canary that has said nothing")
+	}
+	end()
 }
 
 // hotfixed returns the objects whose heads are hotfixes, or have been brought back to one by reverts.
@@ -260,7 +324,7 @@ func (m *pipeline) revert(change ledgerlock.ID) {
 	}
 	m.note("%s reverts %s", m.reverts[change], change)
 	report, err := m.Revert(change, m.reverts[change])
-	undone := err == nil && !slices.ContainsFunc(report.Objects, func(o ledgerlock.RolloutStatus) bool {
+	undone := err == nil && len(report.Unrecovered) == 0 && !slices.ContainsFunc(report.Objects, func(o ledgerlock.RolloutStatus) bool {
 		return o.MayHoldChange || o.State != ledgerlock.RolloutReverted && o.State != ledgerlock.RolloutMoved
 	})
 	m.seen[fmt.Sprint("undone: ", undone)]++
@@ -270,6 +334,12 @@ func (m *pipeline) revert(change ledgerlock.ID) {
 		at := slices.IndexFunc(history, func(v Version) bool { return v.ID == change })
 		if undone && at > 0 && history[at].Contents != history[at-1].Contents && (head == history[at].Contents || m.Running(object) == history[at].Contents) {
 			m.fail("it is undone, though object %d or its appliances have the change", object)
+		}
+		if cancelled, found := m.cancelled[change]; found && history[len(history)-1].ID == cancelled {
+			m.seen["left by a cancelled run"]++
+			if undone {
+				m.fail("it is undone, though object %d has the change from the run that was cancelled", object)
+			}
 		}
 	}
 }

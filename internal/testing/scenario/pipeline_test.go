@@ -17,7 +17,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -29,27 +28,92 @@ type pipelineSite struct {
 	ci, tech *client
 	history  [][]rollouts.Version // This is as far as it has been read.
 	running  []string
-	refused  string // The agents now refuse these contents too, after a while.
+	// followers has the agents of each object, and modes says what they do with a new version.
+	followers [][]*machine.Process
+	modes     map[int]agentMode
+	refused   string // The agents now refuse these contents too, after a while.
+}
+
+type agentMode int
+
+const (
+	installing agentMode = iota
+	holding
+	mute
+)
+
+func reportOf(object, follower int) string {
+	return fmt.Sprintf("fleet/a%d/status%d", object, follower)
 }
 
 func newPipelineSite(t *testing.T) *pipelineSite {
 	s := &pipelineSite{fleetRig: newFleetRig(t), history: make([][]rollouts.Version, len(rollouts.Followers)), running: make([]string, len(rollouts.Followers))}
 	s.ci, s.tech = s.writerNamed("ci", "fleet/"), s.writerNamed("tech", "fleet/")
 	s.label(labelled("a0", "ring=canary"), labelled("a1", "ring=canary"))
-	for object, followers := range rollouts.Followers {
+	s.followers, s.modes = make([][]*machine.Process, len(rollouts.Followers)), map[int]agentMode{}
+	for object := range rollouts.Followers {
 		s.ci.putTo(configOf(object), "first")
-		for i := range followers {
-			s.startPickyAgent(object, fmt.Sprintf("fleet/a%d/status%d", object, i))
-		}
+		s.restartAgents(object)
 	}
 	s.RunFor(time.Second)
 	return s
 }
 
-func (s *pipelineSite) startPickyAgent(object int, report string) {
+func killEach(processes []*machine.Process) {
+	for _, p := range processes {
+		p.Kill()
+	}
+}
+
+func (s *pipelineSite) restartAgents(object int) {
+	killEach(s.followers[object])
+	s.followers[object], s.modes[object] = nil, installing
+	for i := range rollouts.Followers[object] {
+		s.followers[object] = append(s.followers[object], s.startPickyAgent(object, reportOf(object, i)))
+	}
+}
+
+func (s *pipelineSite) Hold(object int, switchedOff bool) func() {
+	s.modes[object] = holding
+	if switchedOff {
+		killEach(s.followers[object])
+		s.RunFor(overdue)
+	}
+	return func() { s.restartAgents(object) }
+}
+
+func (s *pipelineSite) Impersonate(object int) func() {
+	s.modes[object] = mute
+	var impostors []*machine.Process
+	for i := range rollouts.Followers[object] {
+		impostors = append(impostors, s.startImpostor(configOf(object), reportOf(object, i)))
+	}
+	s.RunFor(time.Second)
+	return func() {
+		killEach(impostors)
+		s.restartAgents(object)
+	}
+}
+
+// startImpostor writes a report's marker under a name that may write the whole fleet, and then reports each version as applied.
+func (f *fleetRig) startImpostor(config, report string) *machine.Process {
+	k, w := f.writerNamed("impostor", "fleet/"), &waveRig{cluster: f.cluster, agents: f.admin}
+	k.putTo(fleet.ReportMarker(report, config), w.marker(report, config))
+	k.process.Go(func() {
+		ctx := k.process.Context()
+		for value, err := range k.Watch(ctx, config, ledgerlock.Head{}, ledgerlock.OnlyNewest()) {
+			must.Do(err)
+			o := fleet.Outcome{Status: fleet.Applied, Version: value.Head().Version, Hash: value.Head().Hash, ID: value.Verdict.ID}
+			must.Get(k.Put(ctx, report, fleet.AddToReport(nil, config, o)))
+		}
+	})
+	return k.process
+}
+
+func (s *pipelineSite) startPickyAgent(object int, report string) *machine.Process {
 	id, config := pki.Identity{Role: pki.Client, Name: strings.ReplaceAll(report, "/", "-"), Read: []string{"fleet/"}, Write: []string{report}}, configOf(object)
 	profile, disk := &ledgerlock.Profile{Credentials: s.issue(id), Addresses: []string{"a", "b", "c"}}, s.NewDisk("state")
-	s.NewMachine(id.Name).Start(id, func(p *machine.Process) {
+	return s.NewMachine(id.Name).Start(id, func(p *machine.Process) {
 		var markerContents setup.MarkerContents
 		ctx, marker := p.Context(), fleet.ReportMarker(report, config)
 		k := must.Get(ledgerlock.New(profile, func(c *setup.Client) {
@@ -64,9 +128,14 @@ func (s *pipelineSite) startPickyAgent(object int, report string) {
 			}
 			o := fleet.Outcome{Status: fleet.Applied, Version: value.Head().Version, Hash: value.Head().Hash, ID: value.Verdict.ID, NamesWatches: true}
 			refuses := string(value.Contents) == s.refused && host.Sleep(ctx, p, time.Second)
-			if refuses || rollouts.Rejects(string(value.Contents)) {
+			switch {
+			case s.modes[object] == mute:
+				continue
+			case s.modes[object] == holding:
+				o.Status = fleet.Held
+			case refuses || rollouts.Rejects(string(value.Contents)):
 				o.Status, o.RolledBack, o.BackTo = fleet.Failed, true, good
-			} else {
+			default:
 				good, s.running[object] = o.Version, string(value.Contents)
 			}
 			reported = fleet.AddToReport(reported, config, o)
@@ -119,7 +188,7 @@ func (s *pipelineSite) Show(id ledgerlock.ID) ledgerlock.RolloutReport {
 func TestAPipelinesResultsAreTrueOfItsAppliances(t *testing.T) {
 	for i := range uint64(4) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			t.Log(rollouts.PlayPipeline(t, newPipelineSite(t), rand.New(rand.NewPCG(*seed, i)), 40))
+			t.Log(rollouts.PlayPipeline(t, newPipelineSite(t), rand.New(rand.NewPCG(*seed, i)), 32))
 		})
 	}
 }
@@ -354,41 +423,95 @@ func TestNoLaterRolloutExcusesTheCanaryThatAnUnfinishedOneHasCutOff(t *testing.T
 }
 
 func TestAHoldExcusesNoCanaryThatHasFailedInAnUnfinishedRollout(t *testing.T) {
-	f := newFleetRig(t, rollouts.Applies, rollouts.Fails, rollouts.Fails)
-	f.putInRings(0, 0, 1)
-	f.setWaves("ring=0;100%")
+	for _, switchedOff := range []bool{false, true} {
+		f := newFleetRig(t, rollouts.Applies, rollouts.Fails, rollouts.Fails)
+		f.putInRings(0, 0, 1)
+		f.setWaves("ring=0;100%")
+		f.ships("2 committed, 1 failed, 0 silent, stopped: failed", "new", "new", "new")
+		f.held = map[int]bool{1: true}
+		if switchedOff {
+			f.agents[1].Kill()
+			f.RunFor(overdue)
+		}
+		for i := range 10 { // The report then no longer has the failure.
+			more := fmt.Sprint("new, and ", i)
+			f.ships("2 committed, 1 failed, 0 silent, stopped: failed", more, more, "new")
+		}
+		f.shows("applied failed pending")
+		f.plan.MaxFailed = 1
+		f.ships("3 committed, 1 failed, 0 silent, stopped: ", "mended", "mended", "mended")
+		f.plan.MaxFailed = 0
+		f.ships("3 committed, 0 failed, 0 silent, stopped: ", "later", "later", "later")
+	}
+}
+
+func TestARevertEndsTheFailureOfACanaryThatIsHeld(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Fails, rollouts.Applies)
 	f.ships("2 committed, 1 failed, 0 silent, stopped: failed", "new", "new", "new")
 	f.held = map[int]bool{1: true}
-	f.plan = filesOf(f.plan, "new, and more", "new, and more", "new")
-	f.plan.ID = f.newID()
-	var broken error
-	if n := f.finish(f.startRun(f.operator())); n.Committed > 2 {
-		broken = fmt.Errorf("the change has passed the canary that it failed on, with %d held and %d failed in the next wave", n.Held, n.Failed)
+	f.unrecoveredBy(f.plan.ID, f.newID())
+	f.ships("3 committed, 0 failed, 0 silent, stopped: ", "later", "later", "later")
+}
+
+// unrecoveredBy reverts a rollout, and returns the objects that this names.
+func (f *fleetRig) unrecoveredBy(rollout, id ledgerlock.ID) (objects string) {
+	for _, o := range must.Get(f.admin.revert(rollout, id).wait()).Unrecovered {
+		objects += o.Object
 	}
-	known.Issue(t, "hold-excuses-earlier-failure", broken)
+	return objects
+}
+
+// cancel kills a run that watches its first wave, and returns its ID. The plan gets a new one.
+func (f *fleetRig) cancel() ledgerlock.ID {
+	id, k := f.plan.ID, f.operator()
+	f.plan.Watch = 5 * time.Second
+	f.startRun(k)
+	f.RunFor(4 * time.Second)
+	k.process.Kill()
+	f.plan.ID, f.plan.Watch = f.newID(), 0
+	return id
 }
 
 func TestARevertNamesTheCanariesThatACancelledRolloutHasChanged(t *testing.T) {
-	f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
-	f.putInRings(0, 1)
-	f.setWaves("ring=0;100%")
-	f.plan = filesOf(f.plan, "new", "new")
-	f.plan.Watch = 5 * time.Second
-	cancelled := f.operator()
-	f.startRun(cancelled)
-	f.RunFor(4 * time.Second)
-	cancelled.process.Kill()
-	f.ships("1 committed, 0 failed, 0 silent, stopped: ", "new", "new")
-	report := must.Get(f.admin.revert(f.plan.ID, f.newID()).wait())
-	canary := get(f.admin, func(ctx context.Context) (ledgerlock.Value, error) { return f.admin.Get(ctx, configOf(0)) })
-	named := slices.ContainsFunc(slices.Concat(report.Objects, report.Unchanged, report.Unrecovered), func(o ledgerlock.RolloutStatus) bool {
-		return o.Object == configOf(0)
-	})
-	var broken error
-	if string(canary.Contents) == "new" && !named {
-		broken = fmt.Errorf("the rollout is %s, and nothing names the canary that keeps the change", f.phaseOf(f.plan.ID))
+	for name, files := range map[string][]string{"one file": nil, "the same files": {"new", "new"}, "other files": {"newer", "newer"}} {
+		for _, finishesLater := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, finishesLater), func(t *testing.T) {
+				f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
+				f.putInRings(0, 1)
+				f.setWaves("ring=0;100%")
+				if files != nil {
+					f.plan = filesOf(f.plan, "new", "new")
+				}
+				first := f.plan
+				f.cancel()
+				if files != nil {
+					f.plan = filesOf(f.plan, files...)
+				} else {
+					f.cancel()
+				}
+				must.Equal(t, f.finish(f.startRun(f.operator())).Stopped, "")
+				second, back := f.plan.ID, f.newID()
+				if finishesLater {
+					f.plan, f.plan.Waves, f.plan.MaxFailed = first, []ledgerlock.RolloutWave{{Percent: 100}}, 1
+					f.finish(f.startRun(f.operator()))
+				}
+				must.Equal(t, f.unrecoveredBy(second, back), configOf(0))
+				must.Equal(t, f.phaseOf(second), fleet.PhaseAborted)
+				f.admin.putTo(configOf(0), "old")
+				must.Equal(t, f.unrecoveredBy(second, back), "")
+			})
+		}
 	}
-	known.Issue(t, "revert-omits-cancelled-runs-canaries", broken)
+}
+
+func TestARevertNamesNothingOfAnotherChangeThatWasCancelled(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
+	f.plan = filesOf(f.plan, "new", "old")
+	f.cancel()
+	f.ships("0 committed, 0 failed, 0 silent, stopped: ", "new", "old")
+	must.Equal(t, f.unrecoveredBy(f.plan.ID, f.newID()), configOf(0)) // That rollout had nothing but the other's change.
+	f.ships("1 committed, 0 failed, 0 silent, stopped: ", "new", "other")
+	must.Equal(t, f.unrecoveredBy(f.plan.ID, f.newID()), "")
 }
 
 func TestANewIDTakesTheApplianceThatHasReplacedACanary(t *testing.T) {

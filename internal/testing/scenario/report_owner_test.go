@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
 )
@@ -133,19 +132,39 @@ func TestAWriterThatTakesAReportOverPassesNoWave(t *testing.T) {
 }
 
 func TestAWriterThatTakesAReportOverBeforeTheFirstRunPassesNoWave(t *testing.T) {
+	for _, fate := range []rollouts.Fate{rollouts.IsCutOff, rollouts.IsOff} {
+		f := newFleetRig(t, fate, rollouts.Applies)
+		f.setWaves("1,100%")
+		f.startImpostor(configOf(0), "fleet/a0/status")
+		f.RunFor(overdue)
+		f.runs(ledgerlock.StoppedSilent, "silent:foreign_report pending")
+	}
+}
+
+func TestAWriterThatRunsAnAgentBesideAnAppliancesPassesNoWave(t *testing.T) {
 	f := newFleetRig(t, rollouts.IsCutOff, rollouts.Applies)
 	f.setWaves("1,100%")
-	f.storePlan()
-	ci, w := f.writerNamed("ci", "fleet/"), &waveRig{cluster: f.cluster, agents: f.admin}
-	ci.putTo(fleet.ReportMarker("fleet/a0/status", configOf(0)), w.marker("fleet/a0/status", configOf(0)))
-	running := f.startRun(f.operator())
-	f.RunFor(2 * time.Second)
-	ci.reportApplied(0)
-	var broken error
-	if n := f.finish(running); n.Committed > 1 {
-		broken = fmt.Errorf("the rollout has passed a canary that it cut off, and counts %d of 2 as applied", n.Applied)
+	f.startImpostor(configOf(0), "fleet/a0/status")
+	for range 12 { // Each node describes only a few connections, and these are heard later than the appliance's.
+		k := f.writerNamed("impostor", "fleet/")
+		k.process.Go(func() {
+			keepWatching(k.process.Context(), k.Client, fleet.ReportMarker("fleet/a0/status", configOf(0)), ledgerlock.WithHeartbeat(100*time.Millisecond))
+		})
 	}
-	known.Issue(t, "report-taken-over-before-first-run", broken)
+	f.RunFor(time.Second)
+	f.runs(ledgerlock.StoppedSilent, "silent:foreign_report pending")
+}
+
+func TestAnApplianceThatHasReplacedACanaryUnderAnotherNameVouches(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsOff, rollouts.Applies)
+	f.setWaves("1,100%")
+	f.startImpostor(configOf(0), "fleet/a0/status")
+	k := f.writerNamed("impostor", "fleet/")
+	k.process.Go(func() {
+		keepWatching(k.process.Context(), k.Client, fleet.ReportMarker("fleet/a0/status", configOf(0)))
+	})
+	f.RunFor(overdue)
+	f.runs("", "applied applied")
 }
 
 // reportAsOld writes a report on an object's head as releases up to 0.6 do, which state no level.
@@ -180,21 +199,80 @@ func TestNoEnvelopeGoesToAnAgentThatMayNotOpenIt(t *testing.T) {
 }
 
 func TestNoSingleWriteSendsAnEnvelopeToAnAgentThatMayNotOpenIt(t *testing.T) {
-	w := newWaveRig(t, 1)
-	w.reportAsOld(0, fleet.Outcome{Status: fleet.Applied})
-	w.plan.Waves, w.plan.Contents = nil, envelope.Approved([]byte("approval"), []byte("new"))
-	admin := w.newClientOn(adminID, w.NewDisk("state"))
-	_, err := admin.rollout(w.plan).wait()
-	must.Equal(t, errors.Is(err, ledgerlock.ErrOldAgent), true)
-	verdict, err := begin(admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
-		return admin.Put(ctx, w.plan.Objects[0], w.plan.Contents)
-	}).wait()
-	var broken error
-	if !errors.Is(err, ledgerlock.ErrOldAgent) {
-		must.Do(err)
-		broken = fmt.Errorf("the envelope that a rollout refuses has committed as version %d", verdict.Receipt.Version)
+	contents, first := envelope.Approved([]byte("approval"), []byte("new")), ledgerlock.Head{Version: 1}
+	for name, write := range map[string]func(ctx context.Context, k *client, object string) error{
+		"Put": func(ctx context.Context, k *client, object string) error {
+			return errorOf(k.Put(ctx, object, contents))
+		},
+		"Commit": func(ctx context.Context, k *client, object string) error {
+			return errorOf(k.Commit(ctx, object, first, contents, withID(must.Get(k.NewID(ctx)))))
+		},
+		"Update": func(ctx context.Context, k *client, object string) error {
+			return errorOf(k.Update(ctx, object, []byte("change"), func(ledgerlock.Value) ([]byte, error) { return contents, nil }))
+		},
+		"Session": func(ctx context.Context, k *client, object string) error {
+			return errorOf(must.Get(k.Open(ctx, object)).Commit(ctx, first, contents))
+		},
+		"Prepare": func(ctx context.Context, k *client, object string) error {
+			request, err := must.Get(k.Open(ctx, object)).Prepare(ctx, first, contents)
+			if err != nil {
+				return err
+			}
+			return errorOf(k.Submit(ctx, request))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWaveRig(t, 2)
+			w.reportAsOld(0, fleet.Outcome{Status: fleet.Applied})
+			admin := w.newClientOn(adminID, w.NewDisk("state"))
+			writeTo := func(i int) error {
+				_, err := begin(admin, func(ctx context.Context) (any, error) { return nil, write(ctx, admin, w.plan.Objects[i]) }).wait()
+				return err
+			}
+			must.Equal(t, errors.Is(writeTo(0), ledgerlock.ErrOldAgent), true)
+			must.Do(writeTo(1))
+			w.vouchForAgents()
+			must.Do(writeTo(0))
+		})
 	}
-	known.Issue(t, "single-write-sends-envelope-to-old-agent", broken)
+}
+
+func errorOf(v ledgerlock.Verdict, err error) error { return errors.Join(err, v.Err()) }
+
+func TestAPipelineSendsEnvelopesOnlyToAgentsThatOpenThem(t *testing.T) {
+	w := newWaveRig(t, 20)
+	w.reportAsOld(7, fleet.Outcome{Status: fleet.Applied})
+	admin := w.newClientOn(adminID, w.NewDisk("state"))
+	refused := get(admin, func(ctx context.Context) (refused string, _ error) {
+		p := admin.Pipeline(ledgerlock.PipelineLimits{})
+		for _, object := range w.plan.Objects {
+			must.Do(p.Put(ctx, object, envelope.Approved([]byte("approval"), []byte("new")), func(v ledgerlock.Verdict, err error) {
+				if errors.Is(err, ledgerlock.ErrOldAgent) {
+					refused += object
+				} else {
+					must.Do(errorOf(v, err))
+				}
+			}))
+		}
+		p.Wait()
+		return refused, nil
+	})
+	must.Equal(t, refused, w.plan.Objects[7])
+}
+
+func TestTheRepeatOfAnEnvelopesWriteGetsItsVerdictWhateverTheAgentsAre(t *testing.T) {
+	w := newWaveRig(t, 1)
+	put := func(id ledgerlock.ID) (ledgerlock.Verdict, error) {
+		k := w.newClientOn(adminID, w.NewDisk("state"))
+		return begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return k.Put(ctx, w.plan.Objects[0], envelope.Approved([]byte("approval"), []byte("new")), withID(id))
+		}).wait()
+	}
+	id := w.newID()
+	must.Do(errorOf(put(id)))
+	w.reportAsOld(0, fleet.Outcome{Status: fleet.Failed})
+	must.Equal(t, errors.Is(errorOf(put(w.newID())), ledgerlock.ErrOldAgent), true)
+	must.Do(errorOf(put(id)))
 }
 
 func TestAnOldAgentsSuccessDuringATrialPassesNoWave(t *testing.T) {
