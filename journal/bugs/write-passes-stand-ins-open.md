@@ -18,7 +18,8 @@ The stand-in had another identity, and left no trace in the write's directory. S
 
 A running write shows its identity under its path, outside the directory. An `Open` [takes a fence for each identity that it finds there](../proof-that-an-open-has-ended.md).
 At first that went by the path's spelling alone, and independent testing got past it through a symbolic link. The path without links, and its entry in its parent, now count too.
-That needs Linux, and the same root directory in both processes, as [the manual](../../docs/internals/client.md#opens) says.
+That needs the same root directory in both processes, as [the manual](../../docs/internals/client.md#opens) says.
+Other systems at first had no tags. They now lock a number in a file in the user's cache directory, with the calls that the state directory's own locks use. A file for each write would have needed cleaning up after a crash. That code's tests run on Linux, and it has not run on macOS or Windows.
 
 ## Test
 

@@ -3,7 +3,6 @@ package host
 import (
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"io"
 	"os"
 	"path/filepath"
@@ -14,12 +13,6 @@ import (
 )
 
 var bootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
-
-func hashOf(text string) uint64 {
-	h := fnv.New64a()
-	_, _ = io.WriteString(h, text) // A hash takes everything.
-	return h.Sum64()
-}
 
 // LockFileID stands for the file's inode, which no other file gets while a lock keeps it open.
 // A clone of the whole disk has that inode too, but another boot.
@@ -35,11 +28,7 @@ func (d osDir) LockFileID(beside string) uint64 {
 // A path's tag is a shared lock on one byte of the root directory, which is the only one on the way that nobody can move.
 // The high bits of the offset are the hash of one of the path's names, and the low ones are twice the tag, since the system joins locks that touch.
 // Such a lock keeps nobody from anything.
-const (
-	tagOffsetBits = 25
-	// maxPathTags bounds the work that the locks of other programs can cause.
-	maxPathTags = 64
-)
+const tagOffsetBits = tagBits + 1
 
 // ownTags has this process's tags, which share one file however many directories it has.
 var ownTags struct {
@@ -51,14 +40,11 @@ var ownTags struct {
 // firstTags returns the offset of tag 0 for each name by which another process may know the path.
 // Those are the path as it is spelled, the path without links, and its entry in its parent, which a bind mount shares too.
 func (d osDir) firstTags() (offsets []int64) {
-	path, err := filepath.Abs(string(d))
-	if err != nil {
+	names := d.spellings()
+	if len(names) == 0 {
 		return nil
 	}
-	names := []string{path}
-	if resolved, err := filepath.EvalSymlinks(path); err == nil && resolved != path {
-		names = append(names, resolved)
-	}
+	path := names[0]
 	var parent unix.Stat_t
 	if unix.Stat(filepath.Dir(path), &parent) == nil {
 		names = append(names, fmt.Sprint(parent.Dev, parent.Ino, "/"+filepath.Base(path)))

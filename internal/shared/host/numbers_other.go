@@ -4,6 +4,6 @@ package host
 
 import "io"
 
-func (osDir) LockFileID(string) uint64 { return 0 }
-func (osDir) TagPath(uint32) io.Closer { return nil }
-func (osDir) PathTags() []uint32       { return nil }
+func (osDir) LockFileID(string) uint64       { return 0 }
+func (d osDir) TagPath(tag uint32) io.Closer { return d.tagInCache(tag) }
+func (d osDir) PathTags() []uint32           { return d.tagsInCache() }
