@@ -1,6 +1,6 @@
 # A loop of `Commit` on a slow line starves if its contents are under 16 KB
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A loop's turn never doubles as a `Put`'s does (`askIfLooping` in `client/turn/race.go`). It relies on the node to extend the turn while the contents arrive. But a node can read nothing of a TLS record, of up to 16 KiB, until all of it has come, and datagrams extend no turn.
 
-**To try.** Count the prompt retries that were lost in `turn.Race`, and pass that count to `Ask`. The TypeScript client's turns don't double either.
+**Fix.** `turn.Race` counts the prompt retries that were closed, and the turn doubles with each from the third on, as a `Put`'s does.
 
-**Test.** `scenario.TestALoopOfCommitWithSmallUploadsGetsItsTurn` is expected to fail. It first passes with 100 KB.
+**Cost.** A loop that has lost many times and then freezes holds the other writers up for as long as a `Put` would, which is at most 5 s.
+
+**Test.** `scenario.TestALoopOfCommitWithSmallUploadsGetsItsTurn`.

@@ -24,20 +24,20 @@ const (
 
 // Race is what an object's callers have done since a Commit on it was closed. It is zero if the last one was not.
 type Race struct {
-	closedAt  time.Duration
-	head      proof.Version // The closure named this head.
-	hopeless  bool          // That Commit expected a head that the object has never had.
-	persisted bool          // It was itself a prompt retry.
-	heardAt   time.Duration // The last reply came then, or the last call began.
-	paused    time.Duration // This is the time from replies to the calls after them.
-	download  time.Duration // The slowest call took so long, if that was too long for a round trip.
+	closedAt time.Duration
+	head     proof.Version // The closure named this head.
+	hopeless bool          // That Commit expected a head that the object has never had.
+	retries  int           // It was the last of so many prompt retries in a row, which were all closed.
+	heardAt  time.Duration // The last reply came then, or the last call began.
+	paused   time.Duration // This is the time from replies to the calls after them.
+	download time.Duration // The slowest call took so long, if that was too long for a round trip.
 }
 
 // Lost returns the race that begins as a Commit with this turn is closed.
 func (t *Turn) Lost(closure *proof.Statement, expected proof.Version, now time.Duration) Race {
 	head := closure.Head.Version
 	hopeless := head < expected || head == expected && closure.Reason == proof.HeadMoved
-	return Race{closedAt: now, heardAt: now, head: head, persisted: t.Persists, hopeless: hopeless}
+	return Race{closedAt: now, heardAt: now, head: head, retries: t.retries, hopeless: hopeless}
 }
 
 // NoteCall takes the start of a call. The usual call has no race, and then reads no clock.
@@ -65,8 +65,8 @@ func (t *Turn) askIfLooping(rt host.Runtime, link Link, r Race, size int) {
 		return
 	}
 	if took := rt.Elapsed() - r.closedAt; took-r.download <= turnSlack+link.ExchangeTime(loopRoundTrips, size) {
-		t.Ask(link, size, 0, max(took-r.download, min(took, pb.MaxTurn)))
-		t.Persists = true
+		t.Ask(link, size, r.retries, max(took-r.download, min(took, pb.MaxTurn)))
+		t.Persists, t.retries = true, r.retries+1
 	}
 }
 
@@ -78,7 +78,7 @@ func (t *Turn) AskForCommit(rt host.Runtime, link Link, r Race, expected proof.V
 		t.askIfLooping(rt, link, r, size)
 	}
 	// After a prompt retry, a pause is more likely the time until the caller's next change.
-	if !t.Persists && (!canWin || r.paused > pb.BriefTurn && !r.persisted) {
+	if !t.Persists && (!canWin || r.paused > pb.BriefTurn && r.retries == 0) {
 		t.Millis = pb.NoTurnMs
 	}
 }
@@ -89,16 +89,16 @@ func (t *Turn) AskForCommand(link Link, closure *proof.Statement, now time.Time,
 	took := max(now.Sub(time.UnixMilli(closure.TimeMillis)), 0)
 	if closure.Reason != proof.Resolved && expected >= closure.Head.Version && took <= turnSlack+link.ExchangeTime(commandLoopRoundTrips, size) {
 		t.Ask(link, size, 0, took)
-		t.Persists = true
+		t.Persists, t.retries = true, 1
 	}
 }
 
 // AskForOpen asks for a turn for the session's first commit, if the last one followed its own Open at once.
 func (t *Turn) AskForOpen(rt host.Runtime, link Link, r Race) {
-	if r.persisted && !r.hopeless {
+	if r.retries > 0 && !r.hopeless {
 		t.askIfLooping(rt, link, r, 0)
 	}
 }
 
 // AskForRead notes that a read may be made in a turn, if it follows a prompt retry that was closed.
-func (t *Turn) AskForRead(r Race) { t.Persists = r.persisted && !r.hopeless }
+func (t *Turn) AskForRead(r Race) { t.Persists = r.retries > 0 && !r.hopeless }

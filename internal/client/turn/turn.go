@@ -30,6 +30,8 @@ type Turn struct {
 	Millis   uint32 // The next request asks for a turn of this length, unless it is 0.
 	Persists bool   // The next request says that its caller is trying again right after a closure.
 	Taken    bool   // The last reply said that the object's writers are taking turns.
+
+	retries int // The call is the last of so many prompt retries in a row.
 }
 
 // Ask sets the length of the turn that a request of some size asks for. Work is the time that new contents take to make.

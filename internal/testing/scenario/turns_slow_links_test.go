@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -95,5 +94,5 @@ func TestALoopOfCommitWithSmallUploadsGetsItsTurn(t *testing.T) {
 		})
 	}
 	must.Equal(t, loopWith(100_000), nil)
-	known.Issue(t, "commit-loop-starves-on-small-uploads", loopWith(14_000))
+	must.Equal(t, loopWith(14_000), nil)
 }
