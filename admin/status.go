@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -177,6 +178,7 @@ func (c *Client) statusOf(m *pb.ClusterStatus) *Status {
 		}
 		s.Nodes = append(s.Nodes, node)
 	}
+	s.warnOfLastAddress(m)
 	for _, info := range m.GetMap().GetAnchors() {
 		s.Anchors = append(s.Anchors, anchorStatus(m, info))
 	}
@@ -186,6 +188,25 @@ func (c *Client) statusOf(m *pb.ClusterStatus) *Status {
 		s.Shards = append(s.Shards, shardStatus(m, info))
 	}
 	return s
+}
+
+// warnOfLastAddress keeps the node that has moved last from being ok, for as long as the next move could strand idle clients.
+func (s *Status) warnOfLastAddress(m *pb.ClusterStatus) {
+	nodes := m.GetMap().GetNodes()
+	if len(nodes) == 0 {
+		return
+	}
+	latest := slices.MaxFunc(nodes, func(a, b *pb.NodeInfo) int { return cmp.Compare(a.MovedMs, b.MovedMs) })
+	moved, report := &s.Nodes[slices.Index(nodes, latest)], pb.ByID(m.Nodes, latest.Id)
+	now, within := time.UnixMilli(report.GetClockMs()-report.GetClockSkewMs()), link.ChecksInWithin(m.Map.MayHaveDistantClients())
+	if moved.Problem != "" || now.Sub(time.UnixMilli(latest.MovedMs)).Abs() >= within {
+		return
+	}
+	for _, last := range nodes {
+		if wait := (pb.News{Map: m.Map, Now: now, HeardWithin: within}).MustStay(last.Id); wait > 0 && !last.Leaving {
+			moved.Problem = fmt.Sprintf("it serves, but idle clients may know only the address of %s: don't move that node for %s", last.Name, (wait + time.Second).Truncate(time.Second))
+		}
+	}
 }
 
 func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {

@@ -55,7 +55,8 @@ func (c cluster) isAt(addresses map[string]string) {
 				return false
 			}
 		}
-		return len(status.Problems()) == 0
+		// These tests have no idle client, and so need not wait for one to check in.
+		return !slices.ContainsFunc(status.Problems(), func(p string) bool { return !strings.Contains(p, "it serves, but idle clients") })
 	})
 }
 

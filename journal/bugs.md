@@ -410,7 +410,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [lossy-link-is-taken-for-a-full-network](bugs/lossy-link-is-taken-for-a-full-network.md): A client on a lossy link takes that for a full network.
 - [lost-parts-cause-no-fallback](bugs/lost-parts-cause-no-fallback.md): A path that passes probes and drops parts keeps its client on datagrams.
 - [many-updates-collapse](bugs/many-updates-collapse.md) (open): Many `Update`s of one client on one object fall to a few commits a second.
-- [move-strands-idle-clients](bugs/move-strands-idle-clients.md) (open): Moving the nodes one at a time strands a running client that is idle.
+- [move-strands-idle-clients](bugs/move-strands-idle-clients.md): Moving the nodes one at a time strands a running client that is idle.
 - [overdue-write-probes-without-a-ticket](bugs/overdue-write-probes-without-a-ticket.md): An overdue write at the gate crashed a client whose ticket had gone.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [prepare-seals-under-retired-key](bugs/prepare-seals-under-retired-key.md): `Session.Prepare` sealed under a key that an emergency had already retired.
@@ -1009,7 +1009,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/turns`
 
-- [commit-loop-starves-on-small-uploads](bugs/commit-loop-starves-on-small-uploads.md) (open): A loop of `Commit` on a slow line starves if its contents are under 16 KB.
+- [commit-loop-starves-on-small-uploads](bugs/commit-loop-starves-on-small-uploads.md): A loop of `Commit` on a slow line starves if its contents are under 16 KB.
 - [one-slow-sync-ends-turns](bugs/one-slow-sync-ends-turns.md): One stall of the disks left a busy object without turns.
 - [turn-lapses-in-the-log](bugs/turn-lapses-in-the-log.md): On slow disks, a distant writer of a busy object lost every attempt.
 

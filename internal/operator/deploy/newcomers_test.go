@@ -32,3 +32,11 @@ func TestTheLastOlderNodeStaysUntilIdleClientsHaveHeardOfTheNewcomers(t *testing
 		must.Equal(t, MustStay(m, 2, now), 0)
 	}
 }
+
+func TestTheLastNodeAtItsOldAddressStaysUntilIdleClientsHaveHeardOfAMove(t *testing.T) {
+	now := time.UnixMilli(1_800_000_000_000)
+	m := &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1, MovedMs: now.Add(-time.Minute).UnixMilli()}, {Id: 2}, {Id: 3}}}
+	must.Equal(t, MustStay(m, 3, now), 0)
+	m.Nodes[1].MovedMs = now.UnixMilli()
+	must.Equal(t, MustStay(m, 3, now), link.ChecksInWithin(true)-time.Minute)
+}

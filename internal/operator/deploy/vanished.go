@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -72,7 +73,14 @@ func vanished(now time.Time) *pb.Value {
 
 // MustStay is PrepareRemoval for a node that answers.
 func MustStay(m *pb.ClusterMap, id uint32, now time.Time) time.Duration {
-	return max(staysForVanished(m, id, now), staysForNewcomers(m, id, now))
+	return max(staysForVanished(m, id, now), newsIn(m, now).MustStay(id))
+}
+
+// NoteNewcomer returns the value that goes with the addition of a node to a map.
+func NoteNewcomer(m *pb.ClusterMap, now time.Time) *pb.Value { return newsIn(m, now).NoteNewcomer() }
+
+func newsIn(m *pb.ClusterMap, now time.Time) pb.News {
+	return pb.News{Map: m, Now: now, HeardWithin: link.ChecksInWithin(m.MayHaveDistantClients())}
 }
 
 func staysForVanished(m *pb.ClusterMap, id uint32, now time.Time) time.Duration {

@@ -20,3 +20,15 @@ func (d draft) readdress(all pb.Addresses) error {
 	}
 	return nil
 }
+
+// dateMoves notes when nodes have moved, for the sake of clients that have yet to hear of that (pb.News).
+func dateMoves(old, changed *pb.ClusterMap, timeMillis int64) {
+	if old == changed || changed.LevelInUse() < pb.Level5 {
+		return
+	}
+	for _, n := range changed.Nodes {
+		if was := old.Node(n.Id); was != nil && was.Address != n.Address {
+			n.MovedMs = timeMillis
+		}
+	}
+}

@@ -61,6 +61,7 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (ro
 	if call.Change != nil && state.Map != nil {
 		old := state.Map
 		state.Map, refusal = Changed(old, withPlanFloor(old, acrossJoins(state, call.Change), timeMillis))
+		dateMoves(old, state.Map, timeMillis)
 		noteRootKey(old, state.Map, Root(state.Keyring))
 	}
 	revise(state, call, keyring, before.GetVersion())

@@ -262,6 +262,7 @@ type NodeInfo struct {
 	// These need feature level 2.
 	Folder            *RemovedFolder `protobuf:"bytes,410,opt,name=folder,proto3" json:"folder,omitempty"` // only if it is leaving, or was removed
 	CancelledRemovals uint32         `protobuf:"varint,411,opt,name=cancelled_removals,json=cancelledRemovals,proto3" json:"cancelled_removals,omitempty"`
+	MovedMs           int64          `protobuf:"varint,1214,opt,name=moved_ms,json=movedMs,proto3" json:"moved_ms,omitempty"` // when the map got its address, if that was a move at feature level 5
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -355,6 +356,13 @@ func (x *NodeInfo) GetFolder() *RemovedFolder {
 func (x *NodeInfo) GetCancelledRemovals() uint32 {
 	if x != nil {
 		return x.CancelledRemovals
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetMovedMs() int64 {
+	if x != nil {
+		return x.MovedMs
 	}
 	return 0
 }
@@ -2777,7 +2785,7 @@ const file_cluster_proto_rawDesc = "" +
 	"ticketKeys\"/\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa6\x02\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2787,7 +2795,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x14\n" +
 	"\x05moves\x18\a \x01(\rR\x05moves\x122\n" +
 	"\x06folder\x18\x9a\x03 \x01(\v2\x19.ledgerlock.RemovedFolderR\x06folder\x12.\n" +
-	"\x12cancelled_removals\x18\x9b\x03 \x01(\rR\x11cancelledRemovals\"J\n" +
+	"\x12cancelled_removals\x18\x9b\x03 \x01(\rR\x11cancelledRemovals\x12\x1a\n" +
+	"\bmoved_ms\x18\xbe\t \x01(\x03R\amovedMs\"J\n" +
 	"\rRemovedFolder\x12\x1b\n" +
 	"\troot_keys\x18\x01 \x03(\tR\brootKeys\x12\x1c\n" +
 	"\tdestroyed\x18\x02 \x01(\bR\tdestroyed\"P\n" +

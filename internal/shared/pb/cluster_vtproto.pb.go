@@ -116,6 +116,7 @@ func (m *NodeInfo) CloneVT() *NodeInfo {
 	r.Moves = m.Moves
 	r.Folder = m.Folder.CloneVT()
 	r.CancelledRemovals = m.CancelledRemovals
+	r.MovedMs = m.MovedMs
 	if rhs := m.Anchors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1057,6 +1058,9 @@ func (this *NodeInfo) EqualVT(that *NodeInfo) bool {
 		return false
 	}
 	if this.CancelledRemovals != that.CancelledRemovals {
+		return false
+	}
+	if this.MovedMs != that.MovedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2468,6 +2472,13 @@ func (m *NodeInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MovedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedMs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.CancelledRemovals != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CancelledRemovals))
@@ -5051,6 +5062,9 @@ func (m *NodeInfo) SizeVT() (n int) {
 	if m.CancelledRemovals != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CancelledRemovals))
 	}
+	if m.MovedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6760,6 +6774,25 @@ func (m *NodeInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CancelledRemovals |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1214:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedMs", wireType)
+			}
+			m.MovedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

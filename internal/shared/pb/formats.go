@@ -35,6 +35,7 @@ const (
 	//   - enrolled keys in the access log (register/keys.go), and tokens that give a name the rights that it has by then (register/replace.go).
 	//   - the refusal of a replacing join that was judged before a new CA's list (control/issuer.go).
 	//   - tickets that outlast the removal of a node whose folder is destroyed (control/tickets.go).
+	//   - the time of each node's last move (control/readdress.go).
 	Level5 = 5
 
 	// Level is this build's.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -63,5 +62,5 @@ func TestAnIdleDistantClientFollowsNodesThatMoveOneAtATime(t *testing.T) {
 		return k.writesWithin(time.Minute, putOfSize(1))
 	}
 	must.Equal(t, writeAfterMoves(newCluster(t).overTLS()), nil)
-	known.Issue(t, "move-strands-idle-clients", writeAfterMoves(newCluster(t)))
+	must.Equal(t, writeAfterMoves(newCluster(t)), nil)
 }
