@@ -3,6 +3,8 @@ package intent
 import (
 	"bytes"
 	"fmt"
+	"io"
+	"io/fs"
 	"testing"
 	"time"
 
@@ -120,5 +122,41 @@ func TestAQuietClientWithManyHeadsSavesDuringARewrite(t *testing.T) {
 		}
 		host.Sleep(ctx, p, time.Second)
 		expectUnsettled(t, open(p, disk), "[]")
+	})
+}
+
+// contestedDir loses one race to create a file.
+type contestedDir struct {
+	host.Dir
+	lost  bool
+	locks int
+}
+
+func (d *contestedDir) Create(name string) (host.File, error) {
+	if !d.lost {
+		d.lost = true
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrExist}
+	}
+	return d.Dir.Create(name)
+}
+
+func (d *contestedDir) Lock() (io.Closer, error) {
+	d.locks++
+	return d.Dir.Lock()
+}
+
+// The directory was removed just after this process had locked it, and another process has locked the new one.
+func TestASaveTakesTheLockAgainIfAnotherProcessIsMakingALog(t *testing.T) {
+	w := machine.NewWorld(t, 1)
+	run(t, w, func(p *machine.Process) {
+		disk := w.NewDisk("state")
+		dir := &contestedDir{Dir: p.Dir(disk)}
+		d := New(p, cluster, func() (host.Dir, error) { return dir, nil })
+		check(t, d.Save(ctx, object, id(1), request(1, 10)))
+		if dir.locks != 2 {
+			t.Errorf("it took the lock %d times, want 2", dir.locks)
+		}
+		expectUnsettled(t, open(p, disk), "[1]")
+		check(t, d.Close())
 	})
 }

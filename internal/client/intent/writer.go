@@ -201,7 +201,8 @@ func (d *Directory) describe(err error) error {
 func (d *Directory) flush(withHeads bool) error {
 	wasSound := !d.log.failed
 	savers, batch, err := d.writeQueue(withHeads)
-	if errors.Is(err, fs.ErrNotExist) && d.log.rewrite == nil {
+	// Only the lock's holder makes a new log. So if another process is making one too, the lock is that of a directory which has gone.
+	if (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)) && d.log.rewrite == nil {
 		d.savers, d.queue, d.stale = append(savers, d.savers...), slices.Concat(batch, d.queue), true
 		clear(batch)
 		_ = d.remake() // The next write meets any error.

@@ -49,14 +49,24 @@ func (d osDir) LockNumber(beside string, n uint64) (io.Closer, error) {
 	if err := f.lockBytes(int64(n>>2), 1, true); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", d, err), f.Close())
 	}
-	return f, nil
+	return numberLock{f, int64(n >> 2)}, nil
+}
+
+type numberLock struct {
+	osFile
+	offset int64
+}
+
+// Close unlocks first. Closing alone would leave the lock with a child that has been forked, until that has run its program.
+func (l numberLock) Close() error {
+	_ = l.unlockBytes(l.offset, 1) // Closing ends the lock too, if later.
+	return l.osFile.Close()
 }
 
 func (d osDir) IsNumberLocked(beside string, n uint64) (bool, error) {
 	return d.IsAnyNumberLocked(beside, n, n)
 }
 
-// IsAnyNumberLocked tries for a shared lock on those bytes.
 func (d osDir) IsAnyNumberLocked(beside string, first, last uint64) (bool, error) {
 	f, err := os.Open(d.path(beside + ".lock"))
 	if errors.Is(err, os.ErrNotExist) {
@@ -65,8 +75,5 @@ func (d osDir) IsAnyNumberLocked(beside string, first, last uint64) (bool, error
 		return false, err
 	}
 	defer f.Close()
-	if err = (osFile{f}).lockBytes(int64(first>>2), int64(last>>2-first>>2+1), false); errors.Is(err, ErrLocked) {
-		return true, nil
-	}
-	return false, err
+	return osFile{f}.hasLockedBytes(int64(first>>2), int64(last>>2-first>>2+1))
 }

@@ -106,7 +106,7 @@ func (t heldTag) release() (err error) {
 		if ownTags.counts[offset] == 0 {
 			delete(ownTags.counts, offset)
 			// Closing would not be enough, while a child that has yet to run its program has the file too.
-			err = errors.Join(err, unix.FcntlFlock(root.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: offset, Len: 1}))
+			err = errors.Join(err, osFile{root}.unlockBytes(offset, 1))
 		}
 	}
 	if len(ownTags.counts) > 0 {
