@@ -89,14 +89,32 @@ func (m Resumer) Resume(ctx context.Context, call *pb.Resume) (*Resumption, erro
 		return nil, err
 	}
 	ask.Confirm = strings.TrimSuffix(strings.TrimSuffix(r.Token, withoutRecord), withoutArchive)
+	confirmed := r.ResumePlan
 	if r.ResumePlan, err = m.askPlan(ctx, pool, ask); err != nil {
 		return nil, err
+	}
+	if !r.Given && hasTakenEffect(confirmed, r.ResumePlan) {
+		for i, a := range r.Anchors {
+			a.NeedsWord = confirmed.Anchors[i].NeedsWord
+		}
+		r.Given, r.Token = true, ask.Confirm
 	}
 	if r.Token == ask.Confirm {
 		r.Token = call.Confirm
 	}
 	r.endStarts(ctx)
 	return r, nil
+}
+
+// hasTakenEffect reports whether a later plan shows that the lives which needed the word have it, and that no other needs it.
+// A call whose answer is late is sent again, and then finds nothing left to do.
+func hasTakenEffect(confirmed, later *pb.ResumePlan) bool {
+	return len(later.Vetoes) == 0 && slices.EqualFunc(confirmed.Anchors, later.Anchors, func(was, is *pb.ResumePlan_Anchor) bool {
+		if !was.NeedsWord {
+			return !is.NeedsWord
+		}
+		return is.Life == was.Life && (is.State == pb.StateWarm || is.State == pb.StateAttested && was.State == pb.StateCold)
+	})
 }
 
 func (m Resumer) askPlan(ctx context.Context, pool *link.Pool, call *pb.Resume) (*pb.ResumePlan, error) {

@@ -30,3 +30,30 @@ func TestTheRecordProvesARollbackOnlyIfEverySetAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedWordCountsOnlyIfTheSameLivesHaveIt(t *testing.T) {
+	type anchor = pb.ResumePlan_Anchor
+	cold, attested := &anchor{Life: 1, State: pb.StateCold, NeedsWord: true}, &anchor{Life: 1, State: pb.StateAttested, NeedsWord: true}
+	warm, dead := &anchor{Life: 1, State: pb.StateWarm}, &anchor{State: pb.StateUnreachable}
+	for _, c := range []struct {
+		was, is *anchor
+		vetoes  []string
+		want    bool
+	}{
+		{was: cold, is: warm, want: true},
+		{was: cold, is: attested, want: true},
+		{was: attested, is: warm, want: true},
+		{was: dead, is: dead, want: true},
+		{was: cold, is: warm, vetoes: []string{"it was retired"}},
+		{was: cold, is: cold},
+		{was: cold, is: dead},
+		{was: cold, is: &anchor{Life: 2, State: pb.StateWarm}},
+		{was: attested, is: attested},
+		{was: dead, is: cold},
+	} {
+		confirmed, later := &pb.ResumePlan{Anchors: []*anchor{cold, c.was}}, &pb.ResumePlan{Anchors: []*anchor{warm, c.is}, Vetoes: c.vetoes}
+		if got := hasTakenEffect(confirmed, later); got != c.want {
+			t.Errorf("from %v to %v with the vetoes %v, the word has taken effect: %t", c.was, c.is, c.vetoes, got)
+		}
+	}
+}
