@@ -25,6 +25,7 @@ type data struct {
 	store *vfs.MemFS // nil except for a node
 	// acknowledged is, for an anchor, the newest record of each node that it has acknowledged from this very disk.
 	acknowledged map[*member]*pb.Stamp
+	promises     [2]promisesFile
 }
 
 func (s *sim) newData(id pki.Identity) *data {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -56,22 +57,41 @@ func (s *sim) followLife(p *program) {
 // hasFirstWord reports whether an anchor would be attested on a disk with no admin's word.
 func hasFirstWord(d *data) bool { return newestState(d).FirstWord }
 
-// newestState reads an anchor's disk.
+// newestState reads an anchor's disk. The caller must not change the result.
 func newestState(d *data) *pb.AnchorState {
-	const header = 12 // a checksum, the length and the format
 	newest := new(pb.AnchorState)
-	for _, name := range []string{"promises-0", "promises-1"} {
-		file, state := d.disk.Durable(name), new(pb.AnchorState)
-		if len(file) < header {
-			continue
-		}
-		end := header + int(binary.BigEndian.Uint32(file[4:]))
-		intact := end <= len(file) && crc32.Checksum(file[4:end], crc32.MakeTable(crc32.Castagnoli)) == binary.BigEndian.Uint32(file)
-		if intact && state.UnmarshalVT(file[header:end]) == nil && state.Sequence > newest.Sequence {
+	for i, name := range []string{"promises-0", "promises-1"} {
+		if state := d.promises[i].decode(d.disk.Durable(name)); state.GetSequence() > newest.Sequence {
 			newest = state
 		}
 	}
 	return newest
+}
+
+// promisesFile is one of an anchor's files as it was last read. Each acknowledgement is checked against them, and most find them unchanged.
+type promisesFile struct {
+	encoded []byte
+	state   *pb.AnchorState
+}
+
+// decode returns nil unless the file is intact.
+func (p *promisesFile) decode(file []byte) *pb.AnchorState {
+	const header = 12 // a checksum, the length and the format
+	if len(file) < header {
+		return nil
+	}
+	end := header + int(binary.BigEndian.Uint32(file[4:]))
+	if end > len(file) {
+		return nil
+	}
+	if !bytes.Equal(file[:end], p.encoded) {
+		p.encoded, p.state = append(p.encoded[:0], file[:end]...), new(pb.AnchorState)
+		intact := crc32.Checksum(file[4:end], crc32.MakeTable(crc32.Castagnoli)) == binary.BigEndian.Uint32(file)
+		if !intact || p.state.UnmarshalVT(file[header:end]) != nil {
+			p.state = nil
+		}
+	}
+	return p.state
 }
 
 // inPlace returns the programs at an anchor's present address. There are two while it has a twin.

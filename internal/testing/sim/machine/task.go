@@ -24,6 +24,45 @@ type task struct {
 	// readsEnd is when the reads that it has made are over. It does not run again before that.
 	readsEnd time.Duration
 	done     <-chan struct{} // This is that of its wait's context.
+	ending   *ending         // This counts the task while done is set. It is kept, since the next wait usually has the same context.
+}
+
+// ending is the channel of a context. Many tasks share each, so looking at these is quicker than looking at every task.
+type ending struct {
+	done    <-chan struct{} // This is nil once the world has dropped it.
+	waiters int
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select { // A context's Err would be an atomic load, which is slow under the race detector.
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (w *World) beginWait(t *task, done <-chan struct{}) {
+	t.waiting, t.done = true, done
+	if done == nil {
+		return
+	}
+	if t.ending == nil || t.ending.done != done {
+		t.ending = w.endingOf[done]
+	}
+	if t.ending == nil {
+		t.ending = &ending{done: done}
+		w.endingOf[done] = t.ending
+		w.endings = append(w.endings, t.ending)
+	}
+	t.ending.waiters++
+}
+
+func (t *task) endWait() {
+	if t.done != nil {
+		t.ending.waiters--
+	}
+	t.waiting, t.done = false, nil
 }
 
 // errKilled is the panic that unwinds the tasks of a killed process.
@@ -85,7 +124,7 @@ func (w *World) wait(ctx context.Context, timeout time.Duration) {
 		panic("only a task can wait")
 	}
 	if !t.process.dead {
-		t.waiting, t.done = true, ctx.Done()
+		w.beginWait(t, ctx.Done())
 		if timeout != host.Forever {
 			w.schedule(&t.timer, timeout+w.taskTime()-w.now)
 		}
@@ -120,7 +159,8 @@ func (w *World) wake(t *task) {
 		return
 	}
 	w.cancel(&t.timer)
-	if t.waiting, t.done = false, nil; w.Chance(w.SlowChance) {
+	t.endWait()
+	if w.Chance(w.SlowChance) {
 		w.schedule(&t.timer, w.Between(time.Microsecond, w.SlowFor))
 	} else {
 		w.ready(t)
@@ -128,21 +168,38 @@ func (w *World) wake(t *task) {
 }
 
 func (w *World) ready(t *task) {
-	t.waiting, t.done = false, nil
+	t.endWait()
 	w.runnable = append(w.runnable, t)
 }
 
+// anyCancelled reports whether some task waits with a context that has ended. It drops the endings that nobody waits for.
+// The race detector leaves out this, wakeCancelled and the timers' order, which it would slow most. It sees the same fields elsewhere.
+//
+//go:norace
+func (w *World) anyCancelled() bool {
+	for i := len(w.endings) - 1; i >= 0; i-- {
+		if e := w.endings[i]; e.waiters == 0 {
+			delete(w.endingOf, e.done)
+			e.done = nil
+			last := len(w.endings) - 1
+			w.endings[i], w.endings = w.endings[last], w.endings[:last]
+		} else if isClosed(e.done) {
+			return true
+		}
+	}
+	return false
+}
+
+//go:norace
 func (w *World) wakeCancelled() (found bool) {
+	if !w.anyCancelled() {
+		return false
+	}
 	for _, p := range w.processes {
 		for _, t := range p.tasks {
-			if t.done == nil {
-				continue
-			}
-			select { // Err would be an atomic load, which is slow under the race detector.
-			case <-t.done:
+			if t.done != nil && isClosed(t.done) {
 				w.wake(t)
 				found = true
-			default:
 			}
 		}
 	}
@@ -157,7 +214,7 @@ func (w *World) unwind() {
 		for len(p.tasks) > 0 {
 			t := p.tasks[len(p.tasks)-1]
 			w.cancel(&t.timer)
-			t.waiting, t.done = false, nil
+			t.endWait()
 			w.run(t)
 		}
 		p.Stop()

@@ -66,6 +66,8 @@ type World struct {
 	processes []*Process
 	killed    []*Process // their tasks are still to be unwound
 	looked    time.Duration
+	endings   []*ending
+	endingOf  map[<-chan struct{}]*ending
 	listeners []*listener
 	pipes     []*Pipe
 	// These count all that there have been.
@@ -85,7 +87,7 @@ func NewWorld(t *testing.T, seed uint64) *World {
 	collectEarlierWorlds()
 	cryptotest.SetGlobalRandom(t, seed)
 	w := &World{Rand: rand.New(rand.NewPCG(seed, 1)), Latency: 200 * time.Microsecond, cuts: map[[2]*Machine]int{}, roundTrips: map[[2]string]time.Duration{}}
-	w.mappings = map[netip.AddrPort]*Flow{}
+	w.mappings, w.endingOf = map[netip.AddrPort]*Flow{}, map[<-chan struct{}]*ending{}
 	t.Cleanup(func() {
 		for _, p := range slices.Clone(w.processes) {
 			p.Kill()
@@ -210,6 +212,8 @@ func (w *World) cancel(t *timer) {
 type timers []*timer
 
 func (h timers) Len() int { return len(h) }
+
+//go:norace
 func (h timers) Less(i, j int) bool {
 	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
 }
