@@ -87,8 +87,9 @@ func marker(id string) string { return "_broken_" + id + "_" }
 // recovers is true if the function itself calls recover, which would do nothing in a copy that is one call deeper.
 func recovers(f *ast.FuncDecl) (found bool) {
 	ast.Inspect(f, func(node ast.Node) bool {
-		if name, isName := node.(*ast.Ident); isName && name.Name == "recover" {
-			found = true
+		if call, isCall := node.(*ast.CallExpr); isCall {
+			name, isName := call.Fun.(*ast.Ident)
+			found = found || isName && name.Name == "recover"
 		}
 		_, inner := node.(*ast.FuncLit)
 		return !inner
