@@ -40,13 +40,13 @@ func site(i int) string { return fmt.Sprintf("site/%04d", i) }
 // populate creates sites that hold "one", from a list as Notepad saves it.
 func (c cluster) populate(sites int) {
 	c.t.Helper()
-	list := "\ufeff"
+	list := []byte("\ufeff")
 	for i := range sites {
-		list += site(i) + " \r\n\r\n"
+		list = append(list, site(i)+" \r\n\r\n"...)
 	}
 	sh := c.admin()
 	sh.limit = bulkPatience
-	sh.with("one").run(ok, "rollout", "-", "--prefix", "site/", "--id", sh.newID(), "--objects", file(c.t, []byte(list+site(0))), "--create", "--json").
+	sh.with("one").run(ok, "rollout", "-", "--prefix", "site/", "--id", sh.newID(), "--objects", file(c.t, append(list, site(0)...)), "--create", "--json").
 		counted(rolloutCounts{Outcome: "committed", Objects: sites, Committed: sites})
 }
 
