@@ -27,6 +27,12 @@ trap 'exit 130' INT TERM HUP
 # Compilers yield to the tests of real processes, whose servers hold elections if they are starved.
 export GOFLAGS="${GOFLAGS:-} -toolexec=nice"
 
+# The race detector leaves out the standard library's arithmetic and its parser of patterns. They work on values of their own, and took a quarter
+# of its time. It still watches the packages that call them. Every build gets these flags, so that all share Go's cache.
+for package in crypto/internal/fips140/{edwards25519/...,nistec/...,mlkem,sha3,bigmod} regexp/syntax; do
+	GOFLAGS+=" -gcflags=$package=-race=false"
+done
+
 # step runs a step if it is wanted.
 step() {
 	if ((${#wanted[@]} == 0)) || [[ " ${wanted[*]} " == *" $1 "* ]]; then
@@ -95,12 +101,19 @@ use_own_disk() {
 	disk=$(mktemp -d -p "$(dirname "$logs")" XXXX) # A short name leaves room for the paths of sockets.
 	echo "$disk" >>"$logs/disks"
 	image=$(mktemp -p /dev/shm) gigabytes=$(df -BG --output=avail /dev/shm | tr -d -c 0-9)
-	if ! { ((gigabytes >= 16)) && mkfs.ext4 -q -O ^has_journal "$image" "${gigabytes}G" && mount -o loop,discard,nobarrier "$image" "$disk"; }; then
+	if ((gigabytes >= 16)) && mkfs.ext4 -q -O ^has_journal "$image" "${gigabytes}G" && mount -o loop,nobarrier "$image" "$disk"; then
+		(keep_trimmed "$disk" &>/dev/null &) # It is no job, so nothing waits for it.
+	else
 		echo "The tests share this machine's disk, and fail if that is slow."
 	fi
 	rm "$image"
 	chmod 1777 "$disk"
 	export TMPDIR=$disk
+}
+
+# keep_trimmed gives back the memory of a disk's deleted files, until the script ends. With the option discard, every deletion would wait for that.
+keep_trimmed() {
+	while sleep 3 && kill -0 $$ && mountpoint -q "$1"; do fstrim "$1" || true; done
 }
 
 # need takes pairs of a program and the Debian package that has it.
