@@ -7,6 +7,21 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	// Each of these takes minutes under the race detector.
+	spread.StartEarly(
+		"TestAPipelinesResultsAreTrueOfItsAppliances",
+		"TestNoPlanReplacesALaterVersionWhateverTheClocksSay",
+		"TestAnApplianceIsNotOffIfANodeMayHaveSeenItReturn",
+		"TestTwoReplicasWithoutRoomGetPastAnEntryThatNeitherCanApply",
+		"TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards",
+		"TestRolloutKilledAtAnyMomentRepeatsNothing",
+		"TestAHistoryRetentionFreesAFullNode",
+		"TestNodesFetchTheirShardsThroughKillsAndNameWhatIsAltered",
+		"TestAnIDFromBeforeTheUpgradeGetsNoPlan",
+		"TestHotfixesAreLeftAloneAndRevertsSayWhatMayRemain",
+		"TestContentsStayDroppedOnlyIfTheClusterHadDroppedThem",
+		"TestNodesOnSlowLinksElectALeaderAndKeepIt",
+	)
 	spread.Main(m,
 		"TestAFollowerHoldsLittleWhileItsStoreIsAwayForAnHour",
 		"TestAShardRefusesWhileRestoresHaveTakenEveryCopyOfSomeContents",

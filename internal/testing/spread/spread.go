@@ -24,6 +24,12 @@ import (
 // childVariable is set in the environment of a process that runs its tests itself.
 const childVariable = "LEDGERLOCK_TEST_CHILD"
 
+// early has the tests that StartEarly has named.
+var early []string
+
+// StartEarly comes before Main. These tests then start right after the longest, so that no run ends with one of them alone. Unlike those, they run with -short.
+func StartEarly(names ...string) { early = names }
+
 // Main is the body of a TestMain. The flags of go test keep their meanings, and -parallel limits the processes.
 // The tests that are named as the longest start before the others, and -short skips them.
 func Main(m *testing.M, longest ...string) {
@@ -40,7 +46,8 @@ func Main(m *testing.M, longest ...string) {
 	if len(names) < 2 {
 		os.Exit(m.Run())
 	}
-	rank := func(name string) uint { return uint(slices.Index(longest, name)) } // The others, at -1, come last.
+	order := slices.Concat(longest, early)
+	rank := func(name string) uint { return uint(slices.Index(order, name)) } // The others, at -1, come last.
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
 	for testing.Short() && len(names) > 0 && slices.Contains(longest, names[0]) {
 		if testing.Verbose() {

@@ -20,6 +20,7 @@ func TestGoTestReportsWhatEachProcessDid(t *testing.T) {
 		"-run Skips|Fails -short":                        "pass, skip TestFails, skip TestSkips",
 		"-run Skips|Dies":                                "fail, fail TestDies, skip TestSkips",
 		"-run Parts":                                     "fail, fail TestParts, fail TestParts/dies, fail TestParts/fails, pass TestParts/passes_(once), skip TestParts/skips",
+		"-run Skips|Dies -short -failfast -parallel 1":   "fail, fail TestDies",
 		"-run Hangs|Fails -timeout 5s -parallel 2":       "fail, fail TestFails, fail TestHangs",
 		"-run Hangs|Fails -failfast -parallel 1":         "fail, fail TestFails",
 	} {

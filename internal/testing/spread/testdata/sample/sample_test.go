@@ -12,7 +12,10 @@ import (
 
 var meeting = flag.String("meeting", "", "a directory in which two tests wait for each other")
 
-func TestMain(m *testing.M) { spread.Main(m, "TestFails") }
+func TestMain(m *testing.M) {
+	spread.StartEarly("TestDies")
+	spread.Main(m, "TestFails")
+}
 
 func meet(t *testing.T, other string) {
 	if err := os.WriteFile(filepath.Join(*meeting, t.Name()), nil, 0o600); err != nil {
