@@ -2,6 +2,7 @@
 import { randomBytes } from "node:crypto";
 import { type Bytes, equal } from "./bytes.js";
 import type { RequestInit } from "./connection.js";
+import type { Permit, Work } from "./credits.js";
 import { LossError, check } from "./errors.js";
 import { type Keys, type Reply, Reply_Status as Status, type Transaction } from "./gen/client_pb.js";
 import type { Heads } from "./heads.js";
@@ -43,6 +44,9 @@ export interface TurnedBack {
 export class Calls {
   #keys: Keys | undefined;
   #firstFence: Transaction["replaces"];
+  #permit: Permit | undefined;
+  /** A request has been sent whose reply brings the next credit. */
+  #usedPermit = false;
 
   constructor(
     readonly cluster: Cluster,
@@ -59,16 +63,29 @@ export class Calls {
     return this.#keys;
   }
 
+  /** Waits while the node rations. One permit covers all of the operation's requests, until `end`. */
+  async admit(work: Work): Promise<void> {
+    this.#permit = await this.cluster.nodes.admit(work, this.deadline);
+    this.#usedPermit = work === "read";
+  }
+
+  end(): void {
+    this.#permit?.end(this.#usedPermit);
+    this.#permit = undefined;
+  }
+
   /** Gets what a commit starts from. That costs a round trip only if the connection has not brought it already. */
   async view(expect: bigint | undefined): Promise<HeldView> {
-    await this.cluster.nodes.admit(this.deadline);
+    await this.admit("write");
     const held = this.cluster.nodes.views?.held(this.object);
     // There is no second attempt on an expected version, so a fence that went with another head won't do.
     if (held && (expect === undefined || expect === held.head?.version)) {
       this.#keys = held.keys;
       return held;
     }
+    const began = performance.now();
     const { head, fence } = await this.prepare();
+    await this.#permit?.require(performance.now() - began);
     return { head, fence, keys: this.keys, provisional: false };
   }
 
@@ -83,6 +100,7 @@ export class Calls {
   async commit(transaction: Transaction, wouldReseal: boolean): Promise<Answer | TurnedBack | "overtaken"> {
     // An attempt names the fence of the first refusal. The shard turns it back if this name has opened the object since.
     const beginning = this.#firstFence;
+    this.#usedPermit = true;
     const ownKey = this.#keys && firstKeyOf(transaction, this.#keys);
     const [{ races }, expected, began] = [this.cluster, transaction.expected?.version ?? 0n, performance.now()];
     const turn = transaction.attempt === 0 ? races.turnFor(this.object, expected) : {};
@@ -94,7 +112,7 @@ export class Calls {
     }, { wouldReseal, beginning, ...turn });
     if (answer === "overtaken") return answer;
     if ("statement" in answer) this.#firstFence ??= answer.reply.fence;
-    if (transaction.attempt === 0 && "statement" in answer) races.noteVerdict(answer.statement, expected, performance.now() - began);
+    if (transaction.attempt === 0 && "statement" in answer) races.noteVerdict(answer.statement, expected, performance.now() - began, turn);
     return answer;
   }
 

@@ -71,7 +71,10 @@ export class Client {
 
   /** Mints an ID for a change to this object, dated by the authority's clock. */
   async newId(object: string, options: CallOptions = {}): Promise<string> {
-    await this.#calls(object, options).prepare();
+    await this.#operate(object, options, async (calls) => {
+      await calls.admit("write");
+      await calls.prepare();
+    });
     return formatId(mintId(this.#cluster.nodes.clock.now()));
   }
 
@@ -90,26 +93,30 @@ export class Client {
     return this.#change(object, null, options);
   }
 
-  async #change(object: string, contents: Contents, options: CommitOptions): Promise<Verdict> {
-    const calls = this.#calls(object, options);
-    const { expect } = options;
-    checkVersion("expect", expect, 0n);
-    const given = options.id === undefined ? undefined : parseId(options.id);
-    const view = given ? undefined : await calls.view(expect);
-    const id = given ?? mintId(this.#cluster.nodes.clock.now());
-    return orUnknown(object, id, commit(calls, this.#intents, { id, contents, expect }, view));
+  #change(object: string, contents: Contents, options: CommitOptions): Promise<Verdict> {
+    return this.#operate(object, options, async (calls) => {
+      const { expect } = options;
+      checkVersion("expect", expect, 0n);
+      const given = options.id === undefined ? undefined : parseId(options.id);
+      const view = given ? undefined : await calls.view(expect);
+      const id = given ?? mintId(this.#cluster.nodes.clock.now());
+      return orUnknown(object, id, commit(calls, this.#intents, { id, contents, expect }, view));
+    });
   }
 
   /** Gets an ID's verdict, and closes the ID if it has none. It throws only for a bad argument. */
   async resolve(object: string, id: string, options: ResolveOptions = {}): Promise<Verdict> {
     const parsed = parseId(id);
-    return orUnknown(object, parsed, resolve(this.#calls(object, options), this.#intents, parsed, options.creation ?? false));
+    return this.#operate(object, options, (calls) => orUnknown(object, parsed, resolve(calls, this.#intents, parsed, options.creation ?? false)));
   }
 
   /** Gets a version's verified contents. */
   async get(object: string, options: GetOptions = {}): Promise<Version> {
     checkVersion("version", options.version, 1n);
-    return get(this.#calls(object, options), options.version ?? 0n, options.author);
+    return this.#operate(object, options, async (calls) => {
+      await calls.admit("read");
+      return get(calls, options.version ?? 0n, options.author);
+    });
   }
 
   /** Lists the changes that have an intent in the state directory, and so no known verdict. */
@@ -143,8 +150,13 @@ export class Client {
     this.#cluster.heads.close();
   }
 
-  #calls(object: string, { timeoutMs = 30_000 }: CallOptions): Calls {
-    return new Calls(this.#cluster, object, new Deadline(timeoutMs));
+  async #operate<T>(object: string, { timeoutMs = 30_000 }: CallOptions, operation: (calls: Calls) => Promise<T>): Promise<T> {
+    const calls = new Calls(this.#cluster, object, new Deadline(timeoutMs));
+    try {
+      return await operation(calls);
+    } finally {
+      calls.end();
+    }
   }
 }
 

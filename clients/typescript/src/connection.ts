@@ -5,10 +5,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type TLSSocket, connect } from "node:tls";
 import { type MessageInitShape, create, fromBinary } from "@bufbuild/protobuf";
 import type { Bytes } from "./bytes.js";
+import { Credits } from "./credits.js";
 import type { Disowned } from "./disowned.js";
 import { VerificationError, check, messageOf } from "./errors.js";
 import { frame, messages, requestFrame } from "./frames.js";
-import { Gate } from "./gate.js";
 import { type Hello, HelloSchema, type Reply, ReplySchema, Reply_Status, type Request, RequestSchema } from "./gen/client_pb.js";
 import { Kept } from "./kept.js";
 import { LARGE_BYTES, type Patience } from "./patience.js";
@@ -25,6 +25,8 @@ const HELD_POLL_MS = 10;
 const TRANSFER_REPORT_MS = 250;
 /** Two of these are within the silence after which a node that is short of room tests a connection. */
 const KEEP_HEARD_MS = 3000;
+/** One word from a node excuses no longer a silence. */
+const MOST_BUSY_MS = 10_000;
 
 export type RequestInit = MessageInitShape<typeof RequestSchema>;
 
@@ -32,11 +34,14 @@ export type RequestInit = MessageInitShape<typeof RequestSchema>;
 export class ConnectionError extends Error {
   override name = "ConnectionError";
   readonly lasting: boolean;
+  /** The dial has failed at once, without reaching a node. */
+  readonly refused: boolean;
 
   constructor(address: string, cause: unknown) {
     const hint = /wrong version number|packet length too long/.test(messageOf(cause)) ? "it does not answer in TLS, so it is no node, or a load balancer adds a PROXY header: " : "";
     super(`${address}: ${hint}${messageOf(cause)}`, { cause });
     this.lasting = cause instanceof VerificationError || /alert (.*certificate|unknown ca)/.test(this.message);
+    this.refused = cause instanceof Error && "code" in cause && ["ECONNREFUSED", "ENETUNREACH"].includes(String(cause.code));
   }
 }
 
@@ -45,8 +50,10 @@ export class Connection {
   failure: ConnectionError | undefined;
   /** Set once its node has failed to reach a shard. It takes no new calls, and ends when those under way have. */
   retired = false;
+  readonly credits = new Credits();
   #asking = 0;
-  readonly #gate = new Gate();
+  /** The node has said that it is behind, so its silence is no sign of a failure until then. */
+  #busyUntil = 0;
   /** It is missing while the profile is read, and while a proxy makes its tunnel. */
   #socket: TLSSocket | undefined;
   /** TLS runs on this. It counts bytes as they arrive, and the TLS socket only once a whole record has. */
@@ -109,9 +116,9 @@ export class Connection {
     }
   }
 
-  /** Holds a new commit back while the node is overloaded. */
-  admit(deadline: Deadline): Promise<void> {
-    return this.#gate.pass(deadline, () => this.#probe());
+  /** It takes new calls. */
+  get usable(): boolean {
+    return !this.failure && !this.retired;
   }
 
   #closeIfDrained(): void {
@@ -132,7 +139,6 @@ export class Connection {
     // Evidence of a rollback is of use even if its caller has gone.
     if (request.object && request.call.case !== "evidence") {
       request.patienceMs = Math.min(Math.max(Math.floor(deadline.leftMs), 1), 2 ** 32 - 1);
-      request.sentMs = performance.now() >>> 0;
     }
     const tag = ++this.#lastTag;
     const reports = request.persists && request.call.case === "read" ? this.#reportDownload(request) : undefined;
@@ -153,7 +159,7 @@ export class Connection {
   /** Waits for a reply for `waitMs`, and then for as long as the node says that it is behind. */
   async #whileBusy(reply: Promise<Reply | undefined>, deadline: Deadline, waitMs: number): Promise<Reply | undefined> {
     let answer = await deadline.wait(reply, waitMs);
-    while (!answer && this.#gate.busyMs > 0 && !deadline.passed && !this.failure) answer = await deadline.wait(reply, this.#gate.busyMs);
+    while (!answer && this.#busyMs > 0 && !deadline.passed && !this.failure) answer = await deadline.wait(reply, this.#busyMs);
     return answer;
   }
 
@@ -189,7 +195,7 @@ export class Connection {
     this.#closed.abort();
     this.#socket?.destroy(this.failure);
     this.#wire?.destroy();
-    this.#gate.open();
+    this.credits.open();
     for (const settle of this.#awaited.values()) settle();
   }
 
@@ -214,7 +220,7 @@ export class Connection {
         const [heard, backlog] = [this.#bytesRead, this.#sent - this.#arrived];
         const result = await Promise.race([settled, sleep(this.#patience.msBehind(backlog, this.#reportsProgress), undefined, { signal: timer.signal })]);
         if (result) return result.value;
-        if (this.#bytesRead > heard || this.#gate.busyMs > 0) continue;
+        if (this.#bytesRead > heard || this.#busyMs > 0) continue;
         this.#patience.ranOut(backlog);
         this.close(new Error(why));
         return undefined;
@@ -226,7 +232,7 @@ export class Connection {
 
   #send(tag: bigint, init: RequestInit): Promise<Reply | undefined> {
     if (this.failure) return Promise.resolve(undefined);
-    const whole = { ...create(RequestSchema, init), tag };
+    const whole = { ...create(RequestSchema, init), tag, sentMs: performance.now() >>> 0 || 1 };
     const request = this.#kept.shorten(whole);
     const bytes = requestFrame(request);
     this.#socket?.write(bytes);
@@ -241,6 +247,10 @@ export class Connection {
       }
       resolve(reply);
     }));
+  }
+
+  get #busyMs(): number {
+    return Math.max(this.#busyUntil - performance.now(), 0);
   }
 
   get #bytesRead(): number {
@@ -291,13 +301,15 @@ export class Connection {
       proof.format = 1;
     }
     this.#deliveredAt = this.#bytesRead;
-    this.#gate.hear(reply);
+    if (reply.busyForMs > 0) this.#busyUntil = performance.now() + Math.min(reply.busyForMs, MOST_BUSY_MS);
+    this.credits.hear(reply);
     if (reply.receiving) this.#kept.delayed();
     if (reply.wantsPing) void this.#probe();
     this.#onReply(reply);
     this.#awaited.get(reply.tag)?.(reply);
     // This node can't reach the shard. That holds even if the call has given up meanwhile.
     if (reply.status === Reply_Status.UNAVAILABLE && reply.retryAfterMs === 0) this.retired = true;
+    if (this.retired) this.credits.open();
     this.#closeIfDrained();
   }
 }

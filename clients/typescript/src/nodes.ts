@@ -1,11 +1,15 @@
 // Sends a request to one node after another, until one has an answer.
+import { setMaxListeners } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Connection, type ConnectionError, type RequestInit } from "./connection.js";
+import type { Permit, Work } from "./credits.js";
 import type { Disowned } from "./disowned.js";
 import { StatusError } from "./errors.js";
 import { type Hello, type NodeList, type Proof, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
 import { FIRST_PATIENCE_MS, MOST_PATIENCE_MS, Patience } from "./patience.js";
 import { type Profile, parseAddress, reread } from "./profile.js";
 import { AuthorityClock, type Deadline } from "./time.js";
+import { Tries } from "./tries.js";
 import { Views } from "./views.js";
 
 export function statusError({ status, detail }: Reply): StatusError {
@@ -16,21 +20,25 @@ export function statusError({ status, detail }: Reply): StatusError {
 export class Nodes {
   readonly clock = new AuthorityClock();
   readonly #patience = new Patience();
+  readonly #tries = new Tries();
   readonly #latestProofs: () => Promise<Proof[]>;
   readonly #disowned: Disowned;
   #profile: Profile;
   #addresses: readonly string[];
   #edition = 0n;
-  #connection: Connection | undefined;
+  #current: Connection | undefined;
+  /** The price of its dial has been settled, now that it has ended. */
+  #settled: Connection | undefined;
   /** These may still have calls under way. */
   #retired: Connection[] = [];
   #views = new Views();
-  #closed = false;
+  readonly #closed = new AbortController();
   #readingProofs: Promise<Proof[]> | undefined;
   #lastProofs: Proof[] = [];
 
   /** `latestProofs` is for a node that waits for an admin's word, since a proof from beyond its disks shows a rollback. */
   constructor(profile: Profile, latestProofs: () => Promise<Proof[]>, disowned: Disowned) {
+    setMaxListeners(0, this.#closed.signal); // Any number of calls may pause.
     this.#disowned = disowned;
     this.#latestProofs = latestProofs;
     this.#profile = profile;
@@ -39,7 +47,7 @@ export class Nodes {
 
   /** Those of the connection, unless it has ended. */
   get views(): Views | undefined {
-    return this.#connection?.failure || this.#connection?.retired ? undefined : this.#views;
+    return this.#current?.usable === false ? undefined : this.#views;
   }
 
   /** Returns the first reply whose status doesn't ask for the request to be sent again. */
@@ -47,12 +55,21 @@ export class Nodes {
     const refusals = new Map<string, ConnectionError>();
     let patienceMs = FIRST_PATIENCE_MS;
     let trouble = "no reply came";
+    let retryAt: number | undefined;
+    this.#tries.begun(performance.now());
     for (let tries = 0; !deadline.passed; tries++) {
-      const connection = this.#connect();
+      const connection = await this.#connection(deadline);
+      if (!connection) {
+        if (tries === 0) trouble = this.#current?.failure?.message ?? trouble;
+        break;
+      }
       const started = performance.now();
       const reply = await connection.ask(request, deadline, patienceMs);
       if (reply) {
-        if (reply.status !== Status.BUSY && reply.status !== Status.UNAVAILABLE) return reply;
+        if (reply.status !== Status.BUSY && reply.status !== Status.UNAVAILABLE) {
+          this.#tries.served(performance.now());
+          return reply;
+        }
         trouble = statusError(reply).message;
       } else if (connection.failure?.lasting) {
         refusals.set(connection.address, connection.failure);
@@ -63,31 +80,56 @@ export class Nodes {
         // The link may only be slow.
         if (performance.now() - started >= patienceMs) patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
       }
+      // If the connection has gone, the next dial pays.
+      if (connection.usable && deadline.leftMs > 0) retryAt = this.#tries.retry(retryAt, performance.now());
       await deadline.backOff(tries, reply?.retryAfterMs);
+      await this.#pause(deadline, (retryAt ?? 0) - performance.now());
     }
     throw new Error(["time ran out", trouble, ...[...refusals.values()].map(({ message }) => message)].join("; "));
   }
 
-  /** Holds a new commit back while the node is overloaded. */
-  async admit(deadline: Deadline): Promise<void> {
-    await this.#connection?.admit(deadline);
+  /** Holds new work back while the node rations. */
+  async admit(work: Work, deadline: Deadline): Promise<Permit | undefined> {
+    return this.#current?.credits.take(work, deadline);
   }
 
   close(): void {
-    this.#closed = true;
-    for (const connection of [...this.#retired, this.#connection]) connection?.close(new Error("the client is closed"));
+    this.#closed.abort();
+    for (const connection of [...this.#retired, this.#current]) connection?.close(new Error("the client is closed"));
   }
 
-  #connect(): Connection {
-    if (this.#closed) throw new Error("the client is closed");
-    const last = this.#connection;
-    if (last && !last.failure && !last.retired) return last;
+  /** Returns nothing if the deadline passes before the bucket allows a dial. The first dial is free, since a call has asked for it. */
+  async #connection(deadline: Deadline): Promise<Connection | undefined> {
+    do {
+      if (this.#closed.signal.aborted) throw new Error("the client is closed");
+      const [last, now] = [this.#current, performance.now()];
+      if (!last) return this.#dial();
+      if (last.usable) return last;
+      if (last.failure?.refused && last !== this.#settled) this.#tries.refused(last.address, now);
+      this.#settled = last;
+      if (now >= this.#tries.dialAt) {
+        this.#tries.dialed(now);
+        return this.#dial();
+      }
+      await this.#pause(deadline, this.#tries.dialAt - now);
+    } while (!deadline.passed);
+    return undefined;
+  }
+
+  /** Closing the client ends the pause, which may be as long as a gap. */
+  async #pause(deadline: Deadline, ms: number): Promise<void> {
+    if (ms > 0) await sleep(deadline.timerFor(ms), undefined, { signal: this.#closed.signal }).catch(() => undefined);
+  }
+
+  #dial(): Connection {
+    const last = this.#current;
     if (last) this.#retired = [...this.#retired, last].filter(({ failure }) => !failure);
     const next = last ? this.#addresses.indexOf(last.address) + 1 : Math.floor(Math.random() * this.#addresses.length);
     const address = this.#addresses[next % this.#addresses.length] ?? "";
     const views = (this.#views = new Views());
     const onHello = (hello: Hello): void => {
       this.clock.observe(hello.timeMs, hello.earliestMs);
+      this.#tries.hear(hello, performance.now());
       this.#learn(hello.nodes, address);
     };
     const newest = reread(this.#profile).then((profile) => this.#follow(profile));
@@ -97,7 +139,7 @@ export class Nodes {
       this.#learn(reply.nodes, address);
       views.hear(reply, this.clock.isLossFloor(reply.earliestMs));
     });
-    return (this.#connection = connection);
+    return (this.#current = connection);
   }
 
   /** The next connection may go to an address that the profile has gained. */

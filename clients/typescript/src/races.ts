@@ -14,6 +14,8 @@ interface Race {
   readonly head: bigint;
   readonly closedAt: number;
   readonly roundTripMs: number;
+  /** So many prompt retries in a row were closed. */
+  readonly retries: number;
   heardAt: number;
   pausedMs: number;
 }
@@ -27,11 +29,12 @@ export class Races {
   readonly #byObject = new Map<string, Race>();
 
   /** Takes the answer to a commit on an expected version. */
-  noteVerdict({ object, kind, reason, head }: Statement, expected: bigint, roundTripMs: number): void {
+  noteVerdict({ object, kind, reason, head }: Statement, expected: bigint, roundTripMs: number, { persists }: Turn): void {
+    const retries = persists ? (this.#byObject.get(object)?.retries ?? 0) + 1 : 0;
     this.#byObject.delete(object);
     if (kind !== "closure" || reason === "resolved" || head.version < expected) return;
     const now = performance.now();
-    this.#byObject.set(object, { head: head.version, closedAt: now, roundTripMs, heardAt: now, pausedMs: 0 });
+    this.#byObject.set(object, { head: head.version, closedAt: now, roundTripMs, retries, heardAt: now, pausedMs: 0 });
     const [oldest] = this.#byObject.keys();
     if (oldest !== undefined && this.#byObject.size > MAX_OBJECTS) this.#byObject.delete(oldest);
   }
@@ -57,6 +60,7 @@ export class Races {
     const race = this.#byObject.get(object);
     if (!race || expected < race.head || race.pausedMs > MAX_PAUSE_MS + race.roundTripMs) return {};
     const needsMs = SLACK_MS + 2 * race.roundTripMs + 1.5 * (performance.now() - race.closedAt);
-    return { persists: true, turnMs: Math.ceil(Math.min(needsMs, MAX_TURN_MS)) };
+    // The first two retries may lose whatever their turns are. After that the turns were probably too short.
+    return { persists: true, turnMs: Math.ceil(Math.min(needsMs * 2 ** Math.max(race.retries - 1, 0), MAX_TURN_MS)) };
   }
 }

@@ -23,7 +23,7 @@ export class Deadline {
   async wait<T>(promise: Promise<T>, ms = MOST_TIMER_MS): Promise<T | undefined> {
     const timer = new AbortController();
     try {
-      return await Promise.race([promise, sleep(this.#cap(ms), undefined, { signal: timer.signal })]);
+      return await Promise.race([promise, sleep(this.timerFor(ms), undefined, { signal: timer.signal })]);
     } finally {
       timer.abort();
     }
@@ -31,12 +31,13 @@ export class Deadline {
 
   /** Pauses for a random time that grows with `tries`, up to half a second, but for at least `leastMs`. */
   async backOff(tries: number, leastMs = 0): Promise<void> {
-    await sleep(this.#cap(Math.max(leastMs, Math.random() * Math.min(500, 5 * 2 ** tries))));
+    await sleep(this.timerFor(Math.max(leastMs, Math.random() * Math.min(500, 5 * 2 ** tries))));
   }
 
-  #cap(ms: number): number {
+  /** Shortens a time so that it ends with the deadline, and fits a timer. */
+  timerFor(ms: number): number {
     // A timer may fire up to a millisecond early.
-    return Math.max(0, Math.min(ms, this.#at - performance.now() + 2));
+    return Math.max(0, Math.min(ms, MOST_TIMER_MS, this.#at - performance.now() + 2));
   }
 }
 

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromBinary } from "@bufbuild/protobuf";
 import { type Client, stringify, verify } from "../src/index.js";
 import { requestFrame } from "../src/frames.js";
-import { HeadSchema, NodeListSchema, type Request, RequestSchema, Reply_Status as Status } from "../src/gen/client_pb.js";
+import { CreditSchema, HeadSchema, NodeListSchema, type Request, RequestSchema, Reply_Status as Status } from "../src/gen/client_pb.js";
 import { Heads } from "../src/heads.js";
 import { Kept } from "../src/kept.js";
 import { FIRST_PATIENCE_MS, Patience } from "../src/patience.js";
@@ -337,23 +337,50 @@ test("a commit that persists says so before its contents, where a node looks dur
   assert.ok(fromBinary(RequestSchema, bytes.subarray(4)).persists);
 });
 
-test("a request says how long its caller waits, and a new commit is held back while the node names a long queue", async (t) => {
+test("a request is dated and says how long its caller waits, and new work waits for a credit while the node rations", async (t) => {
   const [relay, object] = [await Relay.start(t, cluster), "app/overloaded"];
   const client = await openClient(t, relay.profile);
   const requests: Request[] = [];
-  relay.onRequest = (request) => request.call.case !== "ping" && requests.push(request);
-  relay.onReply = (reply) => (reply.queueMs = 60_000);
+  const ration = (calls: number): void => {
+    relay.onReply = (reply) => (reply.credit = create(CreditSchema, { calls, lapseMs: 600_000 }));
+  };
+  relay.onRequest = (request) => requests.push(request);
+  ration(0);
   const id = await client.newId(object);
   for (let tries = 0; tries < 5; tries++) {
     const verdict = await client.commit(object, ONE, { id, timeoutMs: 100 });
     assert.match(verdict.outcome === "unknown" ? verdict.cause : "", /nothing was sent/);
   }
   assert.deepEqual(await client.pending(), []);
-  assert.ok(requests.every(({ call, patienceMs }) => call.case === "prepare" && patienceMs > 0 && patienceMs <= 30_000));
+  assert.ok(requests.every(({ sentMs }) => sentMs > 0));
+  assert.ok(requests.every(({ call, patienceMs }) => call.case === "ping" || (call.case === "prepare" && patienceMs > 0 && patienceMs <= 30_000)));
   const held = client.commit(object, ONE, { id });
-  relay.onReply = undefined;
-  await client.get(object);
+  ration(1);
+  await client.get(object); // Reads are not rationed, and this one's reply brings a credit for writes.
   assert.equal((await held).outcome, "committed");
+});
+
+test("retries and dials keep to the gap that the cluster states", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  let [dials, retryAfterMs] = [0, 1];
+  const reads: string[] = [];
+  relay.onHello = (hello) => {
+    Object.assign(hello, { gapMs: 60_000, depth: 0 });
+    dials++;
+  };
+  relay.onReply = (reply, { call, object }) => {
+    if (call.case !== "read") return;
+    Object.assign(reply, { status: Status.UNAVAILABLE, proofs: [], retryAfterMs });
+    reads.push(object);
+  };
+  while (reads.length === 0) await assert.rejects(client.get("app/first", { timeoutMs: 1000 }));
+  await assert.rejects(client.get("app/refused", { timeoutMs: 1500 }));
+  assert.ok(reads.filter((object) => object === "app/refused").length <= 2, reads.join());
+  // Each of these replies sends the client to another connection.
+  [dials, retryAfterMs] = [0, 0];
+  await assert.rejects(client.get("app/refused", { timeoutMs: 1500 }));
+  assert.ok(dials <= 1, `${dials} dials`);
 });
 
 test("a node that says that it is behind gets no copy, ping or new connection meanwhile", async (t) => {
