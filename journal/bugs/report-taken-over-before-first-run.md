@@ -16,7 +16,7 @@ The latest author of a marker owns its report until the first run in waves recor
 
 ## Fix
 
-The run asks the nodes about each marker that has been written more than once. If an earlier author is online as that agent, or was the last to be, it stays the owner. Nodes now give every name under which an agent is online, and many connections of one name hide no other.
+The run asks the nodes about each marker that has been written more than once. If an earlier author is online as that agent, or was the last to be, it stays the owner. That goes for the canaries that a rollout skips as unchanged too. Nodes now give every name under which an agent is online, and many connections of one name hide no other.
 
 Recording the owners in the plan would only have moved the hole to before the plan, and would stop a stored plan for every replacement. Requiring that the earlier name be revoked would stop each fleet that has moved from a shared name to one for each appliance, and a writer could still delete the report.
 
@@ -26,5 +26,5 @@ Recording the owners in the plan would only have moved the hole to before the pl
 
 ## Cost
 
-One receipt and one contact for each marker that has been written again. A replacement under another name counts as silent in a rollout that begins while the old appliance still seems online.
+One receipt and one contact for each marker that has been written again, and one more listing for a run that skips canaries. A replacement under another name counts as silent in a rollout that begins while the old appliance still seems online.
 A writer that runs an agent for an appliance which is off has replaced it, as far as anyone can tell. Such a writer can also commit to the objects itself.

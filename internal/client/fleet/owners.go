@@ -19,20 +19,48 @@ func (l *waveLog) hasEnlisted(reports []listedReport) bool {
 	return slices.ContainsFunc(reports, func(r listedReport) bool { return l.owners[r.key()] != 0 })
 }
 
+// enlistTargets comes before a run's first commit.
+func (w *waves) enlistTargets(ctx context.Context) error {
+	return w.log.enlist(ctx, w.listed, func(yield func(string) bool) {
+		for t := range w.rest() {
+			if !yield(t.Object) {
+				return
+			}
+		}
+	})
+}
+
+// enlistUnchanged comes before its first count, for the unchanged objects whose silent appliances hold it up.
+func (w *waves) enlistUnchanged(ctx context.Context) error {
+	var objects []string
+	for _, c := range w.unchanged.planned {
+		if c.stake != settled {
+			objects = append(objects, c.object)
+		}
+	}
+	if len(objects) == 0 {
+		return nil
+	}
+	if err := w.listHeads(ctx); err != nil {
+		return fmt.Errorf("reading the reports: %w", err)
+	}
+	return w.log.enlist(ctx, w.listed, slices.Values(objects))
+}
+
 // enlist records who owns the reports on some objects, wherever that has not been done.
-func (l *waveLog) enlist(ctx context.Context, listed reportIndex, objects iter.Seq[target]) error {
+func (l *waveLog) enlist(ctx context.Context, listed reportIndex, objects iter.Seq[string]) error {
 	type agent struct {
 		reportOn
 		marker proof.Version
 	}
 	agents := func(yield func(agent) bool) {
-		for t := range objects {
-			reports := listed.on(t.Object)
+		for object := range objects {
+			reports := listed.on(object)
 			if l.hasEnlisted(reports) {
 				continue
 			}
 			for _, r := range reports {
-				if !r.deleted && !yield(agent{reportOn{r.name, t.Object}, r.marker}) {
+				if !r.deleted && !yield(agent{reportOn{r.name, object}, r.marker}) {
 					return
 				}
 			}

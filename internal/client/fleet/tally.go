@@ -292,7 +292,8 @@ func (s source) weigh() (weight, State, Silence) {
 		// The maker may never finish, so its record must outlast the nodes' memory. Only a return that they have seen ends it.
 		weight, report, silence = agentOff, Off, ""
 	}
-	if said.failedBefore && (weight == agentHeld || weight == agentOff) { // This version may still have what it failed on.
+	outOfAction := weight == agentHeld || weight == agentOff || silence == AfterHold || silence == MaybeOff
+	if said.failedBefore && outOfAction { // This version may still have what it failed on.
 		return agentFailed, Failed, ""
 	}
 	return weight, report, silence

@@ -114,12 +114,15 @@ func (w *waves) commitAll(ctx context.Context) error {
 	if err := w.recordTerms(ctx); err != nil {
 		return err
 	}
+	if err := w.enlistUnchanged(ctx); err != nil {
+		return err
+	}
 	for first := true; ; first = false {
 		if err := w.await(ctx, first); err != nil || w.left == 0 {
 			return err
 		}
 		if first {
-			if err := w.log.enlist(ctx, w.listed, w.rest()); err != nil {
+			if err := w.enlistTargets(ctx); err != nil {
 				return err
 			}
 		}

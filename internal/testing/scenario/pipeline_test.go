@@ -445,6 +445,16 @@ func TestAHoldExcusesNoCanaryThatHasFailedInAnUnfinishedRollout(t *testing.T) {
 	}
 }
 
+func TestAFailedCanaryThatMayBeOffIsNotAmongTheSilent(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Fails, rollouts.Fails)
+	f.ships("2 committed, 1 failed, 0 silent, stopped: failed", "new", "new", "new")
+	f.agents[1].Kill()
+	each(f.nodes, (*server).restart)
+	f.RunFor(overdue)
+	f.plan.MaxSilent = new(1)
+	f.ships("2 committed, 1 failed, 0 silent, stopped: failed", "more", "more", "new")
+}
+
 func TestARevertEndsTheFailureOfACanaryThatIsHeld(t *testing.T) {
 	f := newFleetRig(t, rollouts.Applies, rollouts.Fails, rollouts.Applies)
 	f.ships("2 committed, 1 failed, 0 silent, stopped: failed", "new", "new", "new")

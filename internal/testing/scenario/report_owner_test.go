@@ -326,3 +326,13 @@ func TestASurveyKeepsStoppedRolloutsAndTheTimeThatAnApplianceFellBehind(t *testi
 	states, _ = survey()
 	must.Equal(t, states, " finished")
 }
+
+func TestAWriterThatTakesOverTheReportOfAnUnchangedCanaryPassesNoWave(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsCutOff, rollouts.Applies)
+	f.putInRings(0, 1)
+	f.setWaves("ring=0;100%")
+	f.ships("1 committed, 0 failed, 1 silent, stopped: silent", "new", "new")
+	f.startImpostor(configOf(0), "fleet/a0/status")
+	f.RunFor(overdue)
+	f.ships("0 committed, 0 failed, 1 silent, stopped: silent", "new", "new")
+}
