@@ -69,21 +69,3 @@ func TestTheAccessLogDoesNotGrowWhileTheRegisterDoesNot(t *testing.T) {
 	}
 	known.Issue(t, "access-log-only-grows", brokenIf(size() > before+1000, "the log keeps every renewal of one name"))
 }
-
-func TestARestoreWhileTheCAIsReplacedKeepsAnEnrolledAppliance(t *testing.T) {
-	t.Parallel()
-	c, backup := start(t, local.Options{Nodes: 1, Shards: 1}), t.TempDir()
-	a1 := c.admin().enroll("a1", "--write", "a1/")
-	c.admin().run(ok, "keys", "ca", "rotate")
-	a1.commits("a1/x")
-	c.admin().run(ok, "backup", "create", backup)
-	c.each(c.Machines(), c.Kill)
-	restored := c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")
-	restored.admin().run(ok, "acknowledge", "--all")
-	a1 = a1.at(restored)
-	shutOut := a1.spawn("get", "a1/x").code() != ok
-
-	restored.admin().run(ok, "renew", file(t, read(a1.profile))) // This is the remedy.
-	a1.commits("a1/x")
-	known.Issue(t, "restore-during-ca-change-shuts-out", brokenIf(shutOut, "the appliance is refused until an admin renews a copy of its profile"))
-}

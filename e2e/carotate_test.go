@@ -214,3 +214,24 @@ func (s shell) awaitArrivals() {
 		return s.run(ok, "keys", "ca", "status", "--json").said(`"enrolled_with_old_ca":[]`)
 	})
 }
+
+func TestARestoreWhileTheCAIsReplacedKeepsEnrolledAppliancesUntilThatIsRetired(t *testing.T) {
+	t.Parallel()
+	c, backup := start(t, local.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	stolen, renewed := c.admin().enroll("stolen", "--write", "a/"), c.admin().enroll("renewed", "--write", "a/")
+	c.admin().run(ok, "keys", "ca", "rotate")
+	c.admin().run(ok, "backup", "create", backup)
+	c.each(c.Machines(), c.Kill)
+	restored := c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")
+	admin := restored.admin()
+	admin.run(ok, "acknowledge", "--all")
+	stolen, renewed = stolen.at(restored), renewed.at(restored)
+	stolen.commits("a/x")
+	renewed.commits("a/x")
+
+	admin.run(ok, "renew", file(t, read(renewed.profile)))
+	admin.failsWith("unconfirmed", "keys", "ca", "retire")
+	admin.run(ok, "keys", "ca", "retire", "--force").says("stolen")
+	stolen.failsWith("denied", "get", "a/x")
+	renewed.commits("a/x")
+}

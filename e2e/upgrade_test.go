@@ -189,3 +189,33 @@ func launchBinary(t *testing.T, dir, binary string) cluster {
 	})
 	return c
 }
+
+func TestAKeyThatThePreviousReleaseHasRevokedIsRefusedOnceItsNotesAreImported(t *testing.T) {
+	t.Parallel()
+	released, _ := buildPreviousRelease(t)
+	dir, installed, key := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock"), filepath.Join(t.TempDir(), "key.pem")
+	admin := newShell(t, filepath.Join(dir, profile.AdminFile))
+	oldAdmin := admin.using(released)
+	request := func(name string) string {
+		return file(t, []byte(admin.run(ok, "request", name, "--key-file", key).stdout.String()))
+	}
+	oldAdmin.run(ok, "init", "--dir", dir, "--nodes", "1", "--shards", "1")
+	install(t, released, installed)
+	c := launchBinary(t, dir, installed)
+	oldAdmin.run(ok, "status", "--wait", patience.String(), "--strict")
+	oldAdmin.enroll("a1", "--request", request("a1"), "--write", "fleet/a1/")
+	oldAdmin.run(ok, "revoke", "a1", "--timeout", patience.String())
+	backup := t.TempDir()
+	oldAdmin.run(ok, "backup", "create", backup)
+	rehearsal := admin.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1", "--rehearsal")
+	rehearsal.admin().cannotEnroll("a2", "--request", request("a2"), "--write", "fleet/a2/").says("needs a new key")
+
+	install(t, must(local.Binary()), installed)
+	for _, name := range slices.Concat(c.Anchors(), c.Nodes()) {
+		check(t, c.Stop(name))
+		check(t, c.Restart(name))
+		admin.run(ok, "status", "--wait", patience.String(), "--strict", "--quick")
+	}
+	admin.run(ok, "finish-upgrade", "--timeout", patience.String())
+	admin.cannotEnroll("a2", "--request", request("a2"), "--write", "fleet/a2/").says("needs a new key")
+}

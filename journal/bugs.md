@@ -538,7 +538,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [renew-lengthens-certificates](bugs/renew-lengthens-certificates.md): `renew` turned a certificate of 90 days into one of ten years.
 - [renew-needs-the-cluster](bugs/renew-needs-the-cluster.md): `renew` failed while a node listened and could not serve.
 - [replacement-keeps-the-old-key](bugs/replacement-keeps-the-old-key.md): A replacing token certified an enrolled or earlier key again.
-- [restore-during-ca-change-shuts-out](bugs/restore-during-ca-change-shuts-out.md) (open): A restore during a replacement of the CA shuts out each enrolled appliance that has an old profile.
+- [restore-during-ca-change-shuts-out](bugs/restore-during-ca-change-shuts-out.md): A restore during a replacement of the CA shuts out each enrolled appliance that has an old profile.
 - [restore-ends-key-for-token-of-former-ca](bugs/restore-ends-key-for-token-of-former-ca.md): A restore ended a healthy key for a token that had ended with its CA.
 - [restore-misses-moved-anchors](bugs/restore-misses-moved-anchors.md): `restore` did not look for anchors that had moved since the backup.
 - [retire-overlooks-enrolled-appliances](bugs/retire-overlooks-enrolled-appliances.md): Retiring the CA shut out enrolled appliances that were off.
@@ -547,7 +547,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [second-restore-forgets-carried-retention](bugs/second-restore-forgets-carried-retention.md): A second restore readmitted a client that the first had kept out.
 - [total-row-counts-as-appliance](bugs/total-row-counts-as-appliance.md): A spreadsheet's row of totals counted as an appliance.
 - [unrecorded-key-is-certified-again](bugs/unrecorded-key-is-certified-again.md) (open): An ended key that nobody has recorded can be certified again.
-- [unused-token-ends-healthy-key](bugs/unused-token-ends-healthy-key.md) (open): A restore without the old anchors ends a healthy key for a replacing token that nobody used.
+- [unused-token-ends-healthy-key](bugs/unused-token-ends-healthy-key.md) (a limit): A restore without the old anchors ends a healthy key for a replacing token that nobody used.
 
 ## `operator/fetch`
 

@@ -16,7 +16,14 @@ That node may have given the appliance the change, which may have cut it off, an
 
 ## Fix
 
-None yet. Nodes would have to store an agent's return durably before they serve it a version. Raise `--max-silent` by the number of such appliances.
+None yet. Raise `--max-silent` by the number of such appliances. These designs were worked out, and none was built:
+
+| Design | Why not |
+|---|---|
+| Believe an agent with `--confirm-within`, which reports before it installs | It waits only 5 s for that report, and then installs anyway. A node's crash is just when that happens, so a safe stop would become a rare wrong pass. |
+| The agent closes the version's ID on its marker before each install, which needs no quota | It would cover crashes, joins and departures. But each install would wait for a second shard, and take one more entry in its log. Today a report that fails holds up no version, not even a revert. |
+| A node writes each agent's arrival to its disk before it serves it | That puts a sync before each watch of a returning fleet, and a node that leaves or loses its disk still takes its record along. |
+| The same, to memory that outlasts the process | It covers no reboot, join or departure. |
 
 ## Test
 

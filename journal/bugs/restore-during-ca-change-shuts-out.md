@@ -1,6 +1,6 @@
 # A restore during a replacement of the CA shuts out each enrolled appliance that has an old profile
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -14,10 +14,15 @@ A cluster was restored between `keys ca rotate` and `keys ca retire`. An enrolle
 
 The restored nodes have only certificates of the new CA, which an old profile can't verify. The online issuer gives an enrolled key the new CA only on the admin's word.
 
-## Why it is open
+## Fix
 
-No fix has been built. The old CA's key is gone, so the nodes can't get certificates of it. Letting every listed key return would let a stolen profile outlast its CA. A fix needs certificates from the online issuer that end at the retirement, on open connections and in tickets too, and that `keys ca status` does not count as arrivals.
+The old CA's key is gone, so the nodes can't get certificates of it. Letting every listed key return would let a stolen profile outlast its CA.
+So such a key gets a provisional certificate from the online issuer, which the restore starts if need be. The register marks the key, and the change that ends the CA's list counts as a revocation. That ends the key on open connections and in tickets, and `keys ca retire` waits until every shard enforces it. A key that the admin has renewed returns for good.
 
 ## Test
 
-`e2e.TestARestoreWhileTheCAIsReplacedKeepsAnEnrolledAppliance` is expected to fail. It checks the remedy too.
+`e2e.TestARestoreWhileTheCAIsReplacedKeepsEnrolledAppliancesUntilThatIsRetired` and `issuer.TestAProvisionalKeyEndsWithTheFormerCAUnlessTheAdminHasRenewedIt`
+
+## Cost
+
+It needs feature level 5, and a client that can fetch a new CA, which the TypeScript client can't. The new CA must have the old one's endorsement. Each such key adds a record to the access log.

@@ -65,6 +65,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	cmd.Flags().BoolVar(&f.options.OldClusterIsOff, "old-cluster-is-off", false, "state that every machine of the old cluster is off, if its anchors can't be retired")
 	cmd.Flags().StringVar(&f.options.Record, "record", "", "the `place` of the admins' record (default: the one that the source names, or the topology's)")
 	cmd.Flags().BoolVar(&f.options.RecordIsLost, "record-is-lost", false, "state that the record has been destroyed, and begin it again")
+	cmd.Flags().StringSliceVar(&f.options.UnusedTokens, "token-is-unused", nil, "state that nobody has joined with the replacing token with this `ID`, so that the old key stays")
 	cmd.Flags().BoolVar(&f.options.TrustUnsigned, "trust-unsigned", false, trustUnsignedUsage)
 	cmd.Flags().StringVar(&f.confirm, "confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))

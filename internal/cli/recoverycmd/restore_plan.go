@@ -205,14 +205,18 @@ func replacedNames(a *rescue.Access) string {
 	if a.Table == nil { // A repeat that only finishes a restore has not read the register.
 		return ""
 	}
-	var names []string
+	var names, tokens []string
 	for e := range a.Table.MayBeReplaced() {
 		names = append(names, e.Name)
+		for _, id := range a.Table.TokensThatMayReplace(e.Name) {
+			tokens = append(tokens, fmt.Sprintf("%s for %s", id, cli.Quote(e.Name)))
+		}
 	}
 	if a.Proven || len(names) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" A token may have replaced %s, so the old keys end with this restore: join with that token, or with a new one.", cli.SomeOf(names))
+	return fmt.Sprintf(" A token may have replaced %s, so the old keys end with this restore: join with that token, or with a new one. "+
+		"To keep a key whose token nobody has used, add --token-is-unused with its ID: %s.", cli.SomeOf(names), strings.Join(tokens, ", "))
 }
 
 func missingAccess(a *rescue.Access) string {

@@ -73,6 +73,9 @@ func (o *onlineClients) add(change *pb.AccessChange) {
 		o.tokens[id] = change.Token
 	}
 	for _, c := range change.Certified {
+		if c.Provisional { // It has ended before this CA can be replaced.
+			continue
+		}
 		for i, name := range c.Terms.Names {
 			who, key := joiner{name, o.tokens[c.Token]}, pki.ClientKey(c.Keys[i])
 			if who.token != nil && i < len(c.Consents) {

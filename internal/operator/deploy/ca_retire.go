@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,9 @@ func (r *CARotation) Retire(ctx context.Context, survey CASurvey) (folders []str
 	}
 	if err := r.endList(ctx, issuer); err != nil {
 		return nil, fmt.Errorf("no node has retired the old CA, since that must first be recorded: %w", err)
+	}
+	if len(folders) == 0 { // The nodes of a restored cluster need no certificate, and end the provisional ones by that record alone.
+		return nil, r.awaitShards(ctx)
 	}
 	for _, home := range folders {
 		// A node that rereads its folder in between can use what it finds, and retires the former CA with the last file.
@@ -89,6 +93,24 @@ func (r *CARotation) endList(ctx context.Context, issuer *pki.Issuer) error {
 	}
 	r.tryToRecord(ctx)
 	return nil
+}
+
+// awaitShards waits until every shard turns back a request that was not checked against the access log as it is now.
+func (r *CARotation) awaitShards(ctx context.Context) error {
+	pool := connect(r.Admin)
+	defer pool.Close()
+	var goal *pb.KeyringStatus
+	for {
+		s, err := pool.ClusterStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("the old CA's end is recorded, but some shard may not enforce it until you run this again: %w", err)
+		}
+		goal = cmp.Or(goal, s.Keyring)
+		if goal != nil && s.Keyring.GetInstalledRevision() >= goal.Revision {
+			return nil
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 // reissue returns the new certificate for a file. A holder that has shown no key gets the file's, or else the listed one.

@@ -82,7 +82,7 @@ func (n *enrolledNames) add(change *pb.AccessChange) {
 		mark(revocation.Names, false)
 	}
 	for _, c := range change.Certified {
-		if slices.Equal(c.Ca, n.ca) {
+		if slices.Equal(c.Ca, n.ca) && !c.Provisional {
 			mark(c.Terms.Names, false)
 		}
 	}
@@ -122,6 +122,9 @@ func (j *joinedKeys) add(change *pb.AccessChange) {
 		}
 	}
 	for _, c := range change.Certified {
+		if c.Provisional {
+			continue
+		}
 		if c.InTransit && slices.Equal(c.Ca, j.ca) {
 			for _, name := range c.Terms.Names {
 				j.keys[name], j.inTransit[name] = pki.ClientKey{}, true

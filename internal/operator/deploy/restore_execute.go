@@ -120,6 +120,11 @@ func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) er
 	if err := r.completeMap(m); err != nil {
 		return err
 	}
+	earlier, err := enrolment.Notes{Admin: r.admin}.KeysLacking(r.Access.Table)
+	if err != nil {
+		return err
+	}
+	r.Access.Add(earlier...)
 	log := r.Access.Restore(m, r.Backup.RootKey, pki.FirstAdminName, time.Now(), rehearsal)
 	if c.clusterMap = m; !rehearsal {
 		if err := r.takeOver(ctx, m, log, c.attempt); err != nil {
@@ -161,7 +166,7 @@ func (r *Restore) completeMap(m *pb.ClusterMap) error {
 		return err
 	}
 	m.Values = slices.DeleteFunc(register.With(m.Values, []*pb.Value{disowned}), func(v *pb.Value) bool { return v == disowned && v.Data == nil })
-	if r.Access.Table.NewestIssuer() != nil {
+	if r.Access.Table.NewestIssuer() != nil || r.Access.Table.IsReplacingCA() { // The former CA's clients then need the issuer.
 		r.Access.Issuer = new(pb.IssuerKey)
 		r.Access.Issuer.Public, r.Access.Issuer.Wrapped, err = r.rootKeys.NewIssuerKey(r.Backup.RootKey)
 	}

@@ -19,7 +19,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // If the CA's key is stolen, nothing in the cluster or in the admins' record can tell the owner's certificates from the thief's,
@@ -160,17 +162,34 @@ func (n Notes) IssuedByOthers(ca []byte) (all []Issued, _ error) {
 
 // EachKey visits the public keys that the admin has noted for some names, under any of the cluster's CAs, with their certificates' identities.
 func (n Notes) EachKey(names []string, visit func(crypto.PublicKey, pki.Identity)) error {
-	files, err := n.issuedNames()
-	if err != nil || len(names) == 0 {
-		return err
+	if len(names) == 0 {
+		return nil
 	}
 	names = slices.Sorted(slices.Values(names))
+	return n.eachKeyOf(func(name string) bool {
+		_, found := slices.BinarySearch(names, name)
+		return found
+	}, visit)
+}
+
+// KeysLacking returns the changes that give a register those of the noted keys which it lacks, so that it refuses each once that has ended.
+func (n Notes) KeysLacking(t *register.Table) ([]*pb.AccessChange, error) {
+	var lacking register.EarlierKeys
+	err := n.eachKeyOf(func(string) bool { return true }, func(public crypto.PublicKey, id pki.Identity) { lacking.Add(t, id, pki.HashKey(public)) })
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the keys that are noted in %s: %w", n.dir(), err)
+	}
+	return lacking.Changes, nil
+}
+
+func (n Notes) eachKeyOf(wanted func(name string) bool, visit func(crypto.PublicKey, pki.Identity)) error {
+	files, err := n.issuedNames()
+	if err != nil {
+		return err
+	}
 	seen := map[pki.ClientKey]bool{} // Each renewal notes a key again.
 	for _, file := range files {
-		all, _, err := n.readIssuedOf(file, func(name string) bool {
-			_, found := slices.BinarySearch(names, name)
-			return found
-		})
+		all, _, err := n.readIssuedOf(file, wanted)
 		if err != nil {
 			return err
 		}

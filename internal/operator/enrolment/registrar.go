@@ -201,6 +201,31 @@ func (r *Registrar) record(ctx context.Context, certificates []register.Entry, h
 	return r.sync(ctx)
 }
 
+// RecordNotedKeys gives the register the keys that only the first admin's notes have. It needs feature level 5.
+func (r *Registrar) RecordNotedKeys(ctx context.Context) error {
+	if !r.notes.Exist() {
+		return nil
+	}
+	all, err := r.whole()
+	if err != nil {
+		return err
+	}
+	changes, err := r.notes.KeysLacking(all)
+	if err != nil || len(changes) == 0 {
+		return err
+	}
+	for _, change := range changes {
+		err := r.bounded(ctx, func(ctx context.Context) error {
+			_, err := r.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return r.withKeeper(ctx, func(ctx context.Context, k *adminrecord.Keeper) error { return k.Sync(ctx) })
+}
+
 // noteIssued tells of a failure, which need not stop the command: the profiles themselves will do too.
 func (r *Registrar) noteIssued(ctx context.Context, all ...Issued) {
 	if err := r.notes.addIssued(ctx, all); err != nil {

@@ -66,6 +66,8 @@ type Statements struct {
 	UseRootKey string
 	// UseReplacedCA goes on under the profile's CA, though another has replaced it.
 	UseReplacedCA bool
+	// UnusedTokens has the IDs of tokens that were to replace an appliance, and with which none has joined.
+	UnusedTokens []string
 }
 
 // RestorePlan is what a restore will do.
@@ -215,7 +217,7 @@ func (d *decision) mergeAccess() (err error) {
 	begunAnew := d.Record.Origin == pb.RecordEntry_LOSS && d.served.Last == nil // The record is still as lost as it was for that restore.
 	d.Access.Proven = d.Access.Proven && !begunAnew && !d.RecordWasLost()
 	d.Access.KeepRetirement(d.Issuer, d.anchoredRecords(anyName))
-	return nil
+	return d.Access.RevokeUnused(d.UnusedTokens)
 }
 
 // anchoredRecords returns those of the nodes with some names that the old anchors have shown, to this restore or to one that never started.

@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -217,6 +218,28 @@ func (a *Access) KeepRetirement(issuer *pki.Issuer, records []*pb.Record) {
 		a.others = append(a.others, register.EndList(issuer))
 	}
 }
+
+// RevokeUnused takes an admin's statement that nobody has used some tokens, so that the keys which they were to replace stay.
+func (a *Access) RevokeUnused(tokens []string) error {
+	change := new(pb.AccessChange)
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(tokens))) {
+		switch state := a.Table.Token(id); {
+		case state.GetToken().GetReplaces() == 0:
+			return fmt.Errorf("the access log has no token %q that replaces an appliance", id)
+		case state.Used > 0:
+			return fmt.Errorf("the token %s has been used, so the old key of %q has ended", id, state.Token.Name)
+		}
+		change.RevokedTokens = append(change.RevokedTokens, id)
+	}
+	if len(tokens) > 0 {
+		a.Table.Apply(change)
+		a.Add(change)
+	}
+	return nil
+}
+
+// Add appends changes to the log, and leaves the Table as it is.
+func (a *Access) Add(changes ...*pb.AccessChange) { a.others = append(a.others, changes...) }
 
 // Replacements returns the changes that end the old keys of the names which a lost join may have replaced.
 func (a *Access) Replacements() []*pb.AccessChange {

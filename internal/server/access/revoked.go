@@ -62,6 +62,9 @@ func (s *Sender) Denial() *pb.Reply {
 		// The next handshake is refused, and the client then renews if it may.
 		return s.needHandshake(fmt.Sprintf("the issuer of the certificate of %s has been retired", s.Who))
 	}
+	if s.guard.Access.View().Table.EndedWithFormerCA(&s.Who) { // The client may return if an admin has renewed its profile.
+		return s.needHandshake(fmt.Sprintf("the certificate of %s has ended with the former CA", s.Who))
+	}
 	if !s.guard.Access.View().Lookup(s.Who.Name).Revokes(s.Who.Enrolled) {
 		return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been enrolled again with other rights, which ends this profile", s.Who)}
 	}

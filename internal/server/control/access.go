@@ -83,6 +83,9 @@ func requestedChange(call *pb.ControlCall, m *pb.ClusterMap) (*pb.AccessChange, 
 	if m.LevelInUse() >= pb.Level4 {
 		change.Labels, change.TokenNames = given.Labels, given.TokenNames
 	}
+	if m.LevelInUse() >= pb.Level5 {
+		change.EndsProvisional, change.EarlierKeys = given.EndsProvisional, given.EarlierKeys
+	}
 	if call.Confirm != nil && access.GetUnconfirmed() {
 		if *call.Confirm != access.Number {
 			return change, fmt.Errorf("the last change of access has the number %d, not %d", access.Number, *call.Confirm)

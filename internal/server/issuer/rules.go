@@ -105,7 +105,7 @@ type held struct {
 
 // renew decides an application for a new certificate in place of one.
 func (f *facts) renew(old held) (decision, error) {
-	returns, err := f.checkReplaced(old)
+	standing, err := f.checkReplaced(old)
 	if err != nil {
 		return decision{}, err
 	}
@@ -123,6 +123,8 @@ func (f *facts) renew(old held) (decision, error) {
 	} else if later := old.later; f.MayLackJoins() && later.Name == old.Name && later.Expires.After(old.Expires) && f.believes(later.Online) {
 		old.Expires = later.Expires // The restore has lost the key's first renewal.
 	}
+	returns := standing != served
+	grant.Provisional = standing == provisional || grant.Provisional && !f.isRenewed(old)
 	// A client that may not renew still gets the new CA, with the expiry and the rights that it has.
 	mayRenew := !old.NoRenewal && (grant.Token != "" || f.LetsRenew(&old.Identity))
 	onlyMoves := returns && !mayRenew && f.now.Before(old.Expires)
@@ -131,6 +133,8 @@ func (f *facts) renew(old held) (decision, error) {
 		return decision{}, fmt.Errorf("only clients renew by themselves, and not %q: run ledgerlock renew with ca.key", old.Name)
 	case f.Ends(&old.Identity) || old.Enrolled < entry.Enrolled:
 		return decision{}, fmt.Errorf("%s has been revoked", old.Identity)
+	case grant.Provisional && !f.RestoredBeforeRetiring(f.own.CA.Key()):
+		return decision{}, errEndedWithCA(old.Identity)
 	case old.NoRenewal && !onlyMoves:
 		return decision{}, fmt.Errorf("%s was enrolled with --no-renewal", old.Identity)
 	case !mayRenew && !onlyMoves:
@@ -144,7 +148,7 @@ func (f *facts) renew(old held) (decision, error) {
 	if mayRenew {
 		d.id.Expires = f.expiry(d.term)
 	}
-	// An enrolled key may have been stolen with the former CA's, so it moves to the new CA only on the admin's word.
+	// An enrolled key may have been stolen with the former CA's, so it moves to the new CA for good only on the admin's word.
 	if returns {
 		d.ca = f.own.CA.Key()
 	}
@@ -154,7 +158,7 @@ func (f *facts) renew(old held) (decision, error) {
 		grant.InTransit = !d.ca.Equal(old.ca)
 	}
 	// The former CA's clients are listed with their rights.
-	if mayRenew && d.ca.Equal(f.own.CA.Key()) && widens(rights, old.Identity) {
+	if mayRenew && d.ca.Equal(f.own.CA.Key()) && !grant.Provisional && widens(rights, old.Identity) {
 		d.id = d.id.WithRights(rights)
 	}
 	key := pki.ClientKeyFor(old.public, d.id)

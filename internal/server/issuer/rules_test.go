@@ -184,3 +184,28 @@ func TestAClientThatMayNotRenewReturnsWithItsExpiryAndNotAfterIt(t *testing.T) {
 	d.now = d.now.Add(time.Hour)
 	must.Fail(t, failure(d.renews(enrolled)), "--no-renewal")
 }
+
+func TestAProvisionalKeyEndsWithTheFormerCAUnlessTheAdminHasRenewedIt(t *testing.T) {
+	d := newDesk()
+	d.machines.Values = pb.FirstValues()
+	stolen, renewed, unlisted := d.issues(reader("a", "a/")), d.issues(reader("b", "b/")), d.issues(reader("c", "c/"))
+	next := must.Get(d.ca.CA.Successor(nil, d.now))
+	d.own = must.Get(next.Issue(d.own.Identity, d.now))
+	list := register.ListClients(next, []pki.ClientKey{pki.ClientKeyOf(stolen.Certificate, stolen.Identity), pki.ClientKeyOf(renewed.Certificate, renewed.Identity)})[0]
+	list.FormerClients.Tracked = true
+	d.Apply(list)
+	d.Apply(&pb.AccessChange{Event: pb.AccessChange_RESTORE})
+	must.Fail(t, failure(d.renews(unlisted)), "not listed")
+	lent, kept := must.Get(d.renews(must.Get(d.renews(stolen)))), must.Get(d.renews(renewed))
+	must.Do(checkIssued(d.Table, lent.Identity))
+	d.Apply(register.ListRenewed(next, []pki.ClientKey{pki.RenewedKey(renewed.Certificate.PublicKey, "b")})[0])
+
+	end := register.EndList(next)
+	d.Apply(end)
+	must.Equal(t, register.Revokes(end) && d.Ends(&lent.Identity), true)
+	must.Fail(t, checkIssued(d.Table, lent.Identity), "counts no more")
+	for _, c := range []*pki.Credentials{stolen, lent} {
+		must.Fail(t, failure(d.renews(c)), "counts no more")
+	}
+	must.Do(checkIssued(d.Table, must.Get(d.renews(kept)).Identity))
+}

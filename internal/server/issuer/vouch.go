@@ -32,6 +32,9 @@ func checkIssued(t *register.Table, who pki.Identity) error {
 	if entry := t.Lookup(who.Name); !entry.Ends(&who) && !entry.Covers(who) {
 		return fmt.Errorf("the register has fewer rights for %s than its certificate", who)
 	}
+	if t.EndedWithFormerCA(&who) {
+		return errEndedWithCA(who)
+	}
 	if !t.ListsIssuer(who.Online.Issuer) {
 		return fmt.Errorf("the certificate of %s is from issuer %s, which is retired or unknown", who, pki.KeyID(who.Online.Issuer))
 	}

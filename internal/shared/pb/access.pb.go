@@ -106,10 +106,13 @@ type AccessChange struct {
 	// From level 3 on: the names in connected have shown certificates of the CA with this key, which has replaced another.
 	ConnectedCa []byte `protobuf:"bytes,667,opt,name=connected_ca,json=connectedCa,proto3" json:"connected_ca,omitempty"`
 	// These need feature level 4.
-	Labels        []*Labelling `protobuf:"bytes,1800,rep,name=labels,proto3" json:"labels,omitempty"`
-	TokenNames    *TokenNames  `protobuf:"bytes,1801,opt,name=token_names,json=tokenNames,proto3" json:"token_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Labels     []*Labelling `protobuf:"bytes,1800,rep,name=labels,proto3" json:"labels,omitempty"`
+	TokenNames *TokenNames  `protobuf:"bytes,1801,opt,name=token_names,json=tokenNames,proto3" json:"token_names,omitempty"`
+	// These need feature level 5.
+	EndsProvisional bool         `protobuf:"varint,1900,opt,name=ends_provisional,json=endsProvisional,proto3" json:"ends_provisional,omitempty"` // It ends a CA's list, and so the provisional keys. No node may serve a client without it.
+	EarlierKeys     []*Enrolment `protobuf:"bytes,1901,rep,name=earlier_keys,json=earlierKeys,proto3" json:"earlier_keys,omitempty"`              // keys that were enrolled without a record: only names, keys and enrolled are set
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
@@ -313,6 +316,20 @@ func (x *AccessChange) GetLabels() []*Labelling {
 func (x *AccessChange) GetTokenNames() *TokenNames {
 	if x != nil {
 		return x.TokenNames
+	}
+	return nil
+}
+
+func (x *AccessChange) GetEndsProvisional() bool {
+	if x != nil {
+		return x.EndsProvisional
+	}
+	return false
+}
+
+func (x *AccessChange) GetEarlierKeys() []*Enrolment {
+	if x != nil {
+		return x.EarlierKeys
 	}
 	return nil
 }
@@ -1144,7 +1161,7 @@ const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
 	"ledgerlock\x1a\rcluster.proto\x1a\n" +
-	"join.proto\x1a\flabels.proto\x1a\x0eregister.proto\"\xfb\v\n" +
+	"join.proto\x1a\flabels.proto\x1a\x0eregister.proto\"\xe2\f\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x17\n" +
@@ -1176,7 +1193,9 @@ const file_access_proto_rawDesc = "" +
 	"\fconnected_ca\x18\x9b\x05 \x01(\fR\vconnectedCa\x12.\n" +
 	"\x06labels\x18\x88\x0e \x03(\v2\x15.ledgerlock.LabellingR\x06labels\x128\n" +
 	"\vtoken_names\x18\x89\x0e \x01(\v2\x16.ledgerlock.TokenNamesR\n" +
-	"tokenNames\x1ao\n" +
+	"tokenNames\x12*\n" +
+	"\x10ends_provisional\x18\xec\x0e \x01(\bR\x0fendsProvisional\x129\n" +
+	"\fearlier_keys\x18\xed\x0e \x03(\v2\x15.ledgerlock.EnrolmentR\vearlierKeys\x1ao\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
@@ -1303,25 +1322,26 @@ var file_access_proto_depIdxs = []int32{
 	17, // 12: ledgerlock.AccessChange.renewers:type_name -> ledgerlock.Renewers
 	18, // 13: ledgerlock.AccessChange.labels:type_name -> ledgerlock.Labelling
 	19, // 14: ledgerlock.AccessChange.token_names:type_name -> ledgerlock.TokenNames
-	12, // 15: ledgerlock.Act.details:type_name -> ledgerlock.Value
-	8,  // 16: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
-	9,  // 17: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
-	10, // 18: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
-	1,  // 19: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
-	14, // 20: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
-	16, // 21: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
-	17, // 22: ledgerlock.AccessCall.renewers:type_name -> ledgerlock.Renewers
-	20, // 23: ledgerlock.AccessCall.relabel:type_name -> ledgerlock.Relabel
-	19, // 24: ledgerlock.AccessCall.token_names:type_name -> ledgerlock.TokenNames
-	21, // 25: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
-	1,  // 26: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
-	22, // 27: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
-	23, // 28: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	11, // 15: ledgerlock.AccessChange.earlier_keys:type_name -> ledgerlock.Enrolment
+	12, // 16: ledgerlock.Act.details:type_name -> ledgerlock.Value
+	8,  // 17: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
+	9,  // 18: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
+	10, // 19: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
+	1,  // 20: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
+	14, // 21: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
+	16, // 22: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
+	17, // 23: ledgerlock.AccessCall.renewers:type_name -> ledgerlock.Renewers
+	20, // 24: ledgerlock.AccessCall.relabel:type_name -> ledgerlock.Relabel
+	19, // 25: ledgerlock.AccessCall.token_names:type_name -> ledgerlock.TokenNames
+	21, // 26: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
+	1,  // 27: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
+	22, // 28: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
+	23, // 29: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_access_proto_init() }

@@ -112,6 +112,7 @@ func (m *AccessChange) CloneVT() *AccessChange {
 	r.Grace = m.Grace.CloneVT()
 	r.Renewers = m.Renewers.CloneVT()
 	r.TokenNames = m.TokenNames.CloneVT()
+	r.EndsProvisional = m.EndsProvisional
 	if rhs := m.Previous; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -194,6 +195,13 @@ func (m *AccessChange) CloneVT() *AccessChange {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Labels = tmpContainer
+	}
+	if rhs := m.EarlierKeys; rhs != nil {
+		tmpContainer := make([]*Enrolment, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -778,6 +786,26 @@ func (this *AccessChange) EqualVT(that *AccessChange) bool {
 	}
 	if !this.TokenNames.EqualVT(that.TokenNames) {
 		return false
+	}
+	if this.EndsProvisional != that.EndsProvisional {
+		return false
+	}
+	if len(this.EarlierKeys) != len(that.EarlierKeys) {
+		return false
+	}
+	for i, vx := range this.EarlierKeys {
+		vy := that.EarlierKeys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Enrolment{}
+			}
+			if q == nil {
+				q = &Enrolment{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1534,6 +1562,32 @@ func (m *AccessChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlierKeys) > 0 {
+		for iNdEx := len(m.EarlierKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x76
+			i--
+			dAtA[i] = 0xea
+		}
+	}
+	if m.EndsProvisional {
+		i--
+		if m.EndsProvisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.TokenNames != nil {
 		size, err := m.TokenNames.MarshalToSizedBufferVT(dAtA[:i])
@@ -2684,6 +2738,15 @@ func (m *AccessChange) SizeVT() (n int) {
 	if m.TokenNames != nil {
 		l = m.TokenNames.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EndsProvisional {
+		n += 3
+	}
+	if len(m.EarlierKeys) > 0 {
+		for _, e := range m.EarlierKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4276,6 +4339,60 @@ func (m *AccessChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.TokenNames = &TokenNames{}
 			}
 			if err := m.TokenNames.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsProvisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsProvisional = bool(v != 0)
+		case 1901:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierKeys = append(m.EarlierKeys, &Enrolment{})
+			if err := m.EarlierKeys[len(m.EarlierKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -157,6 +157,7 @@ func (m *Certified) CloneVT() *Certified {
 	r.Joins = m.Joins
 	r.InTransit = m.InTransit
 	r.ReplacesUntilMs = m.ReplacesUntilMs
+	r.Provisional = m.Provisional
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -562,6 +563,9 @@ func (this *Certified) EqualVT(that *Certified) bool {
 		return false
 	}
 	if this.ReplacesUntilMs != that.ReplacesUntilMs {
+		return false
+	}
+	if this.Provisional != that.Provisional {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1119,6 +1123,18 @@ func (m *Certified) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Provisional {
+		i--
+		if m.Provisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ReplacesUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacesUntilMs))
@@ -1734,6 +1750,9 @@ func (m *Certified) SizeVT() (n int) {
 	}
 	if m.ReplacesUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacesUntilMs))
+	}
+	if m.Provisional {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3102,6 +3121,26 @@ func (m *Certified) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provisional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

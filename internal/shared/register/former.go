@@ -44,7 +44,8 @@ func ListRenewed(issuer *pki.Issuer, keys []pki.ClientKey) []*pb.AccessChange {
 // EndList returns the change by which a CA says that its predecessor is about to be retired: an empty part that is not the last.
 // It must be in the log before any node retires that. Unlike an act it is anchored, so a restore notices if it is missing.
 func EndList(issuer *pki.Issuer) *pb.AccessChange {
-	return &pb.AccessChange{FormerClients: &pb.AccessChange_FormerClients{Ca: issuer.CA.Key(), Signature: issuer.SignClientList(nil, false)}}
+	end := &pb.AccessChange_FormerClients{Ca: issuer.CA.Key(), Signature: issuer.SignClientList(nil, false)}
+	return &pb.AccessChange{FormerClients: end, EndsProvisional: true}
 }
 
 func (t *Table) addFormerClients(part *pb.AccessChange_FormerClients) {
@@ -78,9 +79,21 @@ func (t *Table) followReplacement(change *pb.AccessChange) {
 	}
 }
 
+// IsReplacingCA reports whether a former CA has yet to be retired.
+func (t *Table) IsReplacingCA() bool { return t.replacing.successor != "" }
+
 // RestoredBeforeRetiring reports whether a CA's predecessor has yet to be retired, though a restore has given the nodes new certificates.
 func (t *Table) RestoredBeforeRetiring(ca ed25519.PublicKey) bool {
 	return t.replacing == replacement{pki.KeyID(ca), true}
+}
+
+// EndedWithFormerCA reports whether a certificate is provisional, and the former CA has been retired since.
+func (t *Table) EndedWithFormerCA(who *pki.Identity) bool {
+	if !t.hasProvisional || who.Online == nil {
+		return false
+	}
+	grant, _ := t.Grant(who.Online.CA, who.Online.Key)
+	return grant.Provisional && !t.RestoredBeforeRetiring(who.Online.CA)
 }
 
 // Replaced reports whether the log has the list of a CA that came after this one.

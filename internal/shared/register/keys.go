@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -15,7 +16,7 @@ import (
 // A certificate holds no secret, so whoever has a copy of a key can use any later certificate for it. The register therefore has each
 // public key that has joined or been enrolled, and a key that has been revoked or replaced gets no new certificate, under any name.
 //
-// The log has an enrolled key only from feature level 5 on. The first admin's notes have the earlier ones (enrolment/issued.go).
+// An enrolment has its keys only from feature level 5 on. The log gets the earlier ones from the first admin's notes (enrolment/issued.go).
 
 // heldKey is a public key that has been certified for a name.
 type heldKey struct {
@@ -36,7 +37,7 @@ func (t *Table) Hold(name string, enrolled uint64, key pki.KeyHash) {
 }
 
 func (t *Table) applyKeys(change *pb.AccessChange) {
-	for _, terms := range change.GetEnrolments() {
+	for _, terms := range slices.Concat(change.GetEnrolments(), change.GetEarlierKeys()) {
 		for i, key := range hashesIn(terms.Keys, len(terms.Names)) {
 			t.Hold(terms.Names[i], terms.Enrolled, key)
 		}
@@ -51,6 +52,30 @@ func (t *Table) applyKeys(change *pb.AccessChange) {
 			t.Hold(token.Name, token.Replaces-1, key)
 		}
 	}
+}
+
+// EarlierKeys collects the changes that give a table some keys which were enrolled without a record. The zero value is ready.
+type EarlierKeys struct {
+	Changes []*pb.AccessChange
+	size    int // This is about that of the last change.
+}
+
+// Add takes a key that has had a certificate for an identity, unless the table knows that.
+func (k *EarlierKeys) Add(t *Table, id pki.Identity, key pki.KeyHash) {
+	if _, known, found := t.held.Get(heldKey{key, id.Name}); found && known <= id.Enrolled {
+		return
+	}
+	const overhead = 24
+	if len(k.Changes) == 0 || k.size > MaxChange/2 {
+		k.Changes, k.size = append(k.Changes, new(pb.AccessChange)), 0
+	}
+	change := k.Changes[len(k.Changes)-1]
+	if n := len(change.EarlierKeys); n == 0 || change.EarlierKeys[n-1].Enrolled != id.Enrolled {
+		change.EarlierKeys = append(change.EarlierKeys, &pb.Enrolment{Enrolled: id.Enrolled})
+	}
+	terms := change.EarlierKeys[len(change.EarlierKeys)-1]
+	terms.Names, terms.Keys = append(terms.Names, id.Name), append(terms.Keys, key[:]...)
+	k.size += len(id.Name) + len(key) + overhead
 }
 
 // hashesIn splits some hashes that follow each other, and returns no more than a limit.

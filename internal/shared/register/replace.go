@@ -155,6 +155,11 @@ func (t *Table) openTokens(name string) iter.Seq[string] {
 	}
 }
 
+// TokensThatMayReplace returns the IDs of the tokens for which MayBeReplaced has a name.
+func (t *Table) TokensThatMayReplace(name string) []string {
+	return slices.DeleteFunc(slices.Collect(t.openTokens(name)), func(id string) bool { return t.tokenForAnyRelease(id).Revoked })
+}
+
 // MayBeReplaced yields, in order, the revocations that a use of a token would have made, if that could have followed the table's last change.
 // Each name has at most one, which the table lacks.
 func (t *Table) MayBeReplaced() iter.Seq[Entry] {

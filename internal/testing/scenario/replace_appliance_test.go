@@ -273,7 +273,15 @@ func TestATokenRefusesTheOldKeysThatOnlyItsAdminKnowsOf(t *testing.T) {
 
 // restoreUnproven restores a backup with a copy of the access log and no word from the old anchors, and confirms its access.
 func (c *cluster) restoreUnproven(d *desk, b *pb.Backup, record [][]byte) {
-	c.switchTo(c.writeFoldersWith(d, b, record, func(access *rescue.Access) { access.Prove(nil) }))
+	c.restoreStating(d, b, record, func(*rescue.Access) {})
+}
+
+// restoreStating is restoreUnproven with some statements of the admin's.
+func (c *cluster) restoreStating(d *desk, b *pb.Backup, record [][]byte, state func(*rescue.Access)) {
+	c.switchTo(c.writeFoldersWith(d, b, record, func(access *rescue.Access) {
+		access.Prove(nil)
+		state(access)
+	}))
 	c.RunFor(patience)
 	k := c.officer()
 	number := get(k, k.Admin().Access).Number
@@ -350,18 +358,24 @@ func TestARestoreKeepsTheOldKeyIfItsLogShowsThatNoTokenReplacedIt(t *testing.T) 
 	must.Equal(t, c.serves(old), true)
 }
 
-func TestARestoreKeepsTheKeyThatAnUnusedTokenWasToReplace(t *testing.T) {
+func TestARestoreKeepsTheKeyWhoseTokenTheAdminSaysIsUnused(t *testing.T) {
 	c := newCluster(t)
 	c.fill(1, 1)
-	_, old := c.joinedAs("x")
-	c.tokenWith(replacing("x"))
+	_, kept := c.joinedAs("x")
+	_, ended := c.joinedAs("y")
+	c.joinedAs("z")
+	unused := c.tokenWith(replacing("x"))
+	c.tokenWith(replacing("y"))
+	must.Get(c.newNewcomer().join(c.tokenWith(replacing("z")), "z").wait())
 	d := c.newDesk()
-	c.restoreUnproven(d, d.backUp(false), c.accessLog())
-	var broken error
-	if !c.serves(old) {
-		broken = errors.New("the key has ended, though nobody has used the token")
-	}
-	known.Issue(t, "unused-token-ends-healthy-key", broken)
+	c.restoreStating(d, d.backUp(false), c.accessLog(), func(access *rescue.Access) {
+		must.Fail(t, access.RevokeUnused([]string{"0123"}), "no token")
+		must.Fail(t, access.RevokeUnused([]string{access.Table.Lookup("z").Token}), "has been used")
+		must.Do(access.RevokeUnused(access.Table.TokensThatMayReplace("x")))
+	})
+	must.Equal(t, fmt.Sprint(c.serves(kept), c.serves(ended)), "true false")
+	_, err := c.newNewcomer().join(unused, "x").wait()
+	must.Fail(t, err, "revoked")
 }
 
 func TestATokenRefusesAnOldKeyThatNobodyHasRecorded(t *testing.T) {
