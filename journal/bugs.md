@@ -513,6 +513,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [restore-lets-retired-ca-back-in](bugs/restore-lets-retired-ca-back-in.md): A restore let a retired CA's joined profiles back in.
 - [restore-misses-old-nodes-after-ca-change](bugs/restore-misses-old-nodes-after-ca-change.md): `restore` missed running nodes whose certificates it could not verify.
 - [restore-scenarios-depend-on-speed](bugs/restore-scenarios-depend-on-speed.md): The fault scenarios of restores depended on the machine's speed.
+- [resume-forgets-its-own-word](bugs/resume-forgets-its-own-word.md): After a late answer, `resume --confirm` did not say that it had given the word.
 - [resume-gives-up-on-a-slow-anchor](bugs/resume-gives-up-on-a-slow-anchor.md): `resume` failed while an anchor was still filling itself.
 - [retire-refuses-over-renewed-agent](bugs/retire-refuses-over-renewed-agent.md): keys ca retire refused without end over an agent that had its new profile.
 - [retired-ca-strands-an-appliance](bugs/retired-ca-strands-an-appliance.md): Retiring a CA shut out the joined appliances that were off, without a word.
@@ -1031,7 +1032,9 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `shared/host`
 
 - [root-makes-state-directory-its-own](bugs/root-makes-state-directory-its-own.md): A command that ran as root made a state directory that its user could not enter.
+- [two-processes-make-one-log](bugs/two-processes-make-one-log.md): A write could fail with "intents.log.tmp: file exists" just after its state directory was removed.
 - [typescript-stuck-on-silent-node](bugs/typescript-stuck-on-silent-node.md): With short time-outs, the TypeScript client never left a silent node.
+- [write-fails-on-its-own-lock](bugs/write-fails-on-its-own-lock.md): A write could fail with "in use by another process" though no process had the state directory.
 
 ## `shared/pb`
 
