@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // A node checks each request of a client against the revocations that it knows, and notes on it the version of the newest map
@@ -39,11 +40,11 @@ func (s *Sender) checkCertificate() (checked uint64, refused *pb.Reply) {
 	if refused := s.checkTicket(v.Map, now); refused != nil {
 		return 0, refused
 	}
-	if passed := passOf(v); s.passed != passed {
+	if view := nameOf(v); s.passed.view != view {
 		if v.Ends(&s.Who) {
 			return 0, s.Denial()
 		}
-		s.passed = passed
+		s.passed = Pass{view: view}
 	}
 	if s.guard.Map().Access.GetUnconfirmed() {
 		return 0, &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: Unconfirmed, RetryAfterMs: uint32(time.Second.Milliseconds())}
@@ -51,10 +52,39 @@ func (s *Sender) checkCertificate() (checked uint64, refused *pb.Reply) {
 	return v.Checked(), nil
 }
 
-// Pass names a view, without keeping its table in memory for as long as a sender is idle. The zero value names none.
-type Pass struct{ checked, number uint64 }
+// Pass is what a sender has been found to be in one view, which had not revoked it. The zero value is of no view.
+type Pass struct {
+	view    viewName
+	renewal Renewal
+}
 
-func passOf(v *accesslog.View) Pass { return Pass{v.Checked(), v.State.GetNumber()} }
+// viewName names a view, without keeping its table in memory for as long as a sender is idle.
+type viewName struct{ checked, number uint64 }
+
+func nameOf(v *accesslog.View) viewName { return viewName{v.Checked(), v.State.GetNumber()} }
+
+// Renewal is what a client is told about renewing its certificate.
+type Renewal uint8
+
+// These are the answers. The zero value is none of them.
+const (
+	NeverRenews Renewal = iota + 1
+	RenewsWhenDue
+	RenewsNow
+)
+
+// Renewal returns what judge finds in the register, which must be all that it depends on. A search of the register misses the
+// processor's cache several times, so the answer is kept with the sender's pass. It is for the goroutine that calls Admit.
+func (s *Sender) Renewal(judge func(*register.Table, *pki.Identity) Renewal) Renewal {
+	v := s.guard.Access.View()
+	if s.passed.view != nameOf(v) {
+		return judge(v.Table, &s.Who)
+	}
+	if s.passed.renewal == 0 {
+		s.passed.renewal = judge(v.Table, &s.Who)
+	}
+	return s.passed.renewal
+}
 
 // Denial is the answer for a client that has been revoked.
 func (s *Sender) Denial() *pb.Reply {

@@ -3,6 +3,7 @@ package issuer
 import (
 	"fmt"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -51,11 +52,7 @@ func (s *Service) Renews(who *pki.Identity) bool {
 func (s *Service) Outdated(who *pki.Identity) bool {
 	t := s.Access.View().Table
 	if who.Online == nil {
-		if !t.LetsRenew(who) {
-			return false
-		}
-		entry := t.Lookup(who.Name)
-		return entry.Renews && widens(entry.Identity, *who)
+		return renewalIn(t, who) == access.RenewsNow
 	}
 	if ca := s.Credentials.Current().CA; ca.Former != nil {
 		if grant, _ := t.Grant(who.Online.CA, who.Online.Key); grant.InTransit || grant.Token != "" && !who.Online.CA.Equal(ca.Key()) {
@@ -63,6 +60,26 @@ func (s *Service) Outdated(who *pki.Identity) bool {
 		}
 	}
 	return !who.Online.Issuer.Equal(t.NewestIssuer())
+}
+
+// renewalIn judges a certificate that an admin has issued.
+func renewalIn(t *register.Table, who *pki.Identity) access.Renewal {
+	if !t.LetsRenew(who) {
+		return access.NeverRenews
+	}
+	if entry := t.Lookup(who.Name); entry.Renews && widens(entry.Identity, *who) {
+		return access.RenewsNow
+	}
+	return access.RenewsWhenDue
+}
+
+// Advise is Renews and Outdated for the sender of a call. It is cheap enough for every reply.
+func (s *Service) Advise(from *access.Sender) (renews, outdated bool) {
+	if from.Who.Online != nil {
+		return true, s.Outdated(&from.Who)
+	}
+	renewal := from.Renewal(renewalIn)
+	return renewal != access.NeverRenews, renewal == access.RenewsNow
 }
 
 // Edition changes whenever certificates become outdated.

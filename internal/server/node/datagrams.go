@@ -74,9 +74,8 @@ func (h *handler) stampReply(c *call.Call) {
 	case hello != nil: // A client keeps a pong's stamp, so that must be no newer than its greeting.
 		reply.NodesStamp = greetingStamp(session.ListStamp(hello.Nodes), hello.Renews, hello.Renew)
 	case from != nil:
-		renews := h.issuer.Renews(&from.Who)
-		reply.Renew = renews && h.issuer.Outdated(&from.Who)
-		reply.NodesStamp = greetingStamp(h.stamp.nodes, renews, reply.Renew)
+		renews, outdated := h.issuer.Advise(from)
+		reply.Renew, reply.NodesStamp = outdated, greetingStamp(h.stamp.nodes, renews, outdated)
 	}
 }
 
