@@ -83,7 +83,11 @@ func (r *portRig) holdsNothing(t *testing.T) {
 	l := r.l
 	accounts := 0
 	for i := range l.budget.books {
-		accounts += len(l.budget.books[i].accounts)
+		book := &l.budget.books[i]
+		accounts += len(book.others)
+		if book.first != nil {
+			accounts++
+		}
 	}
 	must.Equal(t, fmt.Sprint(len(l.port.byTicket), l.port.assembling, len(l.told), accounts, l.Held(), l.answers.underWay), "0 0 0 0 0 0")
 }
