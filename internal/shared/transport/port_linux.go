@@ -59,7 +59,8 @@ func (l *tlsListener) boundAddress() (address unix.Sockaddr, err error) {
 
 type udpPort struct {
 	sockets  []int
-	next     int // Receive asks this socket first.
+	next     int    // Receive asks this socket first.
+	drained  uint32 // Each bit is a socket that a poll has just found empty, and that Receive need not ask.
 	ipv6     bool
 	in, out  batch
 	queued   int // So many of out's datagrams wait for Flush.
@@ -173,9 +174,13 @@ func (p *udpPort) Receive() []Datagram {
 		if n == PortBatch {
 			break
 		}
-		got, _ := p.in.transfer(unix.SYS_RECVMMSG, p.sockets[p.next], n, PortBatch) // A failure is the same as an empty socket.
-		n, p.next = n+got, (p.next+1)%len(p.sockets)
+		if p.drained&(1<<p.next) == 0 {
+			got, _ := p.in.transfer(unix.SYS_RECVMMSG, p.sockets[p.next], n, PortBatch) // A failure is the same as an empty socket.
+			n += got
+		}
+		p.next = (p.next + 1) % len(p.sockets)
 	}
+	p.drained = 0
 	if n == 0 {
 		return nil
 	}
@@ -339,10 +344,28 @@ func (p *epoller) AddPort(added Port, token uint32) error {
 	if !ok {
 		return errors.New("epoll serves only the ports of a TLS listener")
 	}
-	for _, fd := range port.sockets {
-		if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)}); err != nil {
+	for i, fd := range port.sockets {
+		event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token), Pad: int32(len(p.ports)+1)*maxPortSockets + int32(i)}
+		if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd, &event); err != nil {
 			return os.NewSyscallError("epoll_ctl", err)
 		}
 	}
+	p.ports = append(p.ports, port)
 	return nil
+}
+
+// noteDrained takes a poll that has had room for all events, and tells each port that has any which of its sockets had none.
+// The Pad of such an event says whose socket it is, and that of a connection is 0.
+func (p *epoller) noteDrained(events []unix.EpollEvent) {
+	for number, port := range p.ports {
+		var ready uint32
+		for _, e := range events {
+			if int(e.Pad/maxPortSockets) == number+1 {
+				ready |= 1 << (e.Pad % maxPortSockets)
+			}
+		}
+		if port.drained = 0; ready != 0 {
+			port.drained = ^ready
+		}
+	}
 }
