@@ -148,6 +148,10 @@ func TestOneCommandRenewsOnceThatIsAllowed(t *testing.T) {
 		must.Get(pool.Record(p.Context(), slices.Values([]register.Entry{{Identity: enrolled.Identity}})))
 	})
 	u := c.newNewcomer().runsCommands(&ledgerlock.Profile{Credentials: enrolled, Addresses: []string{"a"}})
+	for range 20 { // Each loop of the node has kept its advice for this ticket.
+		u.run()
+	}
+	must.Equal(t, u.hasRenewed(), false)
 	get(k, func(ctx context.Context) (admin.Issuer, error) { return k.Admin().AllowRenewal(ctx, []string{id.Name}) })
 	c.RunFor(time.Second)
 	u.run()
