@@ -33,7 +33,7 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 		Name: f.Credentials.Identity.Name, Set: f.Set, MayHaveRun: !folder.SpendFirstStart(path),
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,
 		Dir: records, Identify: identify, Logger: log, Metrics: metrics,
-		EndMemory: endMemory, IdleCores: host.IdleCores(1),
+		EndMemory: endMemory, IdleCores: host.IdleCores(1, nil),
 		Expires: func() time.Time { return f.Credentials.Current().Identity.Expires },
 	}
 	memory, lock, err := folder.OpenMemory(base, f.Credentials)
