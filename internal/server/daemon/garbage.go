@@ -55,21 +55,22 @@ func garbagePercent(live, scanned uint64, busy bool, connections uint64) int {
 // collector is a node's monitor that also suits Go's collector and scheduler to the node.
 type collector struct {
 	node.Monitor
-	ctx context.Context
+	ctx         context.Context
+	nodesOnHost int
 }
 
 func (c collector) Watch(v node.View) {
 	c.Monitor.Watch(v)
-	go followLoad(c.ctx, v)
+	go followLoad(c.ctx, v, c.nodesOnHost)
 }
 
 // A node counts as busy for busyTicks of loadTick after it last was, so that a short stall does not bring on a collection.
 const loadTick, busyTicks = 100 * time.Millisecond, 50
 
 // followLoad keeps the collector and the scheduler in step with the node until ctx ends. It leaves alone what GOGC or GOMAXPROCS has set.
-func followLoad(ctx context.Context, v node.View) {
+func followLoad(ctx context.Context, v node.View, nodesOnHost int) {
 	garbage, setsThreads := newGarbageLimit(), os.Getenv("GOMAXPROCS") == ""
-	threads, busyFor := runtime.GOMAXPROCS(0), 0
+	usual, busyFor := runtime.GOMAXPROCS(0), 0
 	for ticks := time.Tick(loadTick); ; {
 		select {
 		case <-ctx.Done():
@@ -79,8 +80,12 @@ func followLoad(ctx context.Context, v node.View) {
 		if busyFor = max(busyFor-1, 0); v.Busy() {
 			busyFor = busyTicks
 		}
+		threads := usual
+		if busyFor > 0 {
+			threads = busyThreads(usual, nodesOnHost)
+		}
 		if setsThreads {
-			runtime.GOMAXPROCS(threadsFor(threads, busyFor > 0)) // This stops the process only if the number changes.
+			runtime.GOMAXPROCS(threads) // This stops the process only if the number changes.
 		}
 		garbage.review(busyFor > 0, uint64(v.Connections()))
 	}

@@ -87,7 +87,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	useHugePages()
 	config := node.Config{
 		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
-		Runtime: host.Real, Network: network, Listener: listener, NoDatagrams: f.NoDatagrams, Logger: log, Monitor: collector{watched, ctx},
+		Runtime: host.Real, Network: network, Listener: listener, NoDatagrams: f.NoDatagrams, Logger: log, Monitor: collector{watched, ctx, nodesOnHost(f)},
 		NewPoller: transport.NewSystemPoller, Loops: eventLoops(cores), Poison: raceDetector,
 		Cores: cores, Pace: paceFor(cores), Capacity: capacity,
 		ProcessorTimes: processorTimes,

@@ -32,3 +32,8 @@ func TestASmallNodeThatIsHalfIdleNeedsNoRoundsUnlessItIsCrowded(t *testing.T) {
 	must.Equal(t, roundAt(8, 0.5, 8), time.Millisecond)
 	must.Equal(t, roundAt(0.5, 0.5, 1), time.Millisecond)
 }
+
+func TestOnlyANodeWithAHostOfItsOwnGetsSpareThreads(t *testing.T) {
+	must.Equal(t, busyThreads(4, 1), 4+spareThreads)
+	must.Equal(t, busyThreads(4, 4), 4)
+}

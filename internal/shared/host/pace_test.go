@@ -73,6 +73,12 @@ func TestNodesWithOneRoundReadTogetherAndSyncTogetherAfterwards(t *testing.T) {
 	must.Equal(t, b.ReadRest(2*ms), 6*ms)
 }
 
+func TestEventLoopsKeepARoundThatIsShorterThanTheirThreadsCouldDivide(t *testing.T) {
+	pace, _ := paceAfter(time.Second, 4, 20_000, 0.5, 0)
+	must.Equal(t, pace.Round(), 3*ms)
+	must.Equal(t, pace.ReadRest(0), ms)
+}
+
 func TestBatchesCoverAnyTripEvenlyAndAStallLeavesNoTrace(t *testing.T) {
 	for _, trip := range []time.Duration{6 * ms, 40 * ms, 700 * ms} {
 		var underWay []time.Duration
