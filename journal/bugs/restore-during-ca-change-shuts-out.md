@@ -17,11 +17,11 @@ The restored nodes have only certificates of the new CA, which an old profile ca
 ## Fix
 
 The old CA's key is gone, so the nodes can't get certificates of it. Letting every listed key return would let a stolen profile outlast its CA.
-So such a key gets a provisional certificate from the online issuer, which the restore starts if need be. The register marks the key, and the change that ends the CA's list counts as a revocation. That ends the key on open connections and in tickets, and `keys ca retire` waits until every shard enforces it. A key that the admin has renewed returns for good.
+So such a key gets an interim certificate from the online issuer, which the restore starts if need be. The register marks the key, and the change that ends the CA's list counts as a revocation. That ends the key on open connections and in tickets, and `keys ca retire` waits until every shard enforces it. A key that the admin has renewed returns for good.
 
 ## Test
 
-`e2e.TestARestoreWhileTheCAIsReplacedKeepsEnrolledAppliancesUntilThatIsRetired` and `issuer.TestAProvisionalKeyEndsWithTheFormerCAUnlessTheAdminHasRenewedIt`
+`e2e.TestARestoreWhileTheCAIsReplacedKeepsEnrolledAppliancesUntilThatIsRetired` and `issuer.TestAnInterimKeyEndsWithTheFormerCAUnlessTheAdminHasRenewedIt`
 
 ## Cost
 

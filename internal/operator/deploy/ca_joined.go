@@ -73,7 +73,7 @@ func (o *onlineClients) add(change *pb.AccessChange) {
 		o.tokens[id] = change.Token
 	}
 	for _, c := range change.Certified {
-		if c.Provisional { // It has ended before this CA can be replaced.
+		if c.Interim { // It has ended before this CA can be replaced.
 			continue
 		}
 		for i, name := range c.Terms.Names {

@@ -45,7 +45,7 @@ func (r *CARotation) Retire(ctx context.Context, survey CASurvey) (folders []str
 	if err := r.endList(ctx, issuer); err != nil {
 		return nil, fmt.Errorf("no node has retired the old CA, since that must first be recorded: %w", err)
 	}
-	if len(folders) == 0 { // The nodes of a restored cluster need no certificate, and end the provisional ones by that record alone.
+	if len(folders) == 0 { // The nodes of a restored cluster need no certificate, and end the interim ones by that record alone.
 		return nil, r.awaitShards(ctx)
 	}
 	for _, home := range folders {

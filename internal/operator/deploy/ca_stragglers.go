@@ -82,7 +82,7 @@ func (n *enrolledNames) add(change *pb.AccessChange) {
 		mark(revocation.Names, false)
 	}
 	for _, c := range change.Certified {
-		if slices.Equal(c.Ca, n.ca) && !c.Provisional {
+		if slices.Equal(c.Ca, n.ca) && !c.Interim {
 			mark(c.Terms.Names, false)
 		}
 	}
@@ -122,7 +122,7 @@ func (j *joinedKeys) add(change *pb.AccessChange) {
 		}
 	}
 	for _, c := range change.Certified {
-		if c.Provisional {
+		if c.Interim {
 			continue
 		}
 		if c.InTransit && slices.Equal(c.Ca, j.ca) {

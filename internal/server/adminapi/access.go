@@ -19,7 +19,7 @@ func (a *API) serveAccess(c *call.Call, call *pb.AccessCall) {
 	switch call := call.Call.(type) {
 	case *pb.AccessCall_Record:
 		given := &pb.AccessChange{Enrolments: call.Record.GetEnrolments(), Revocations: call.Record.GetRevocations(), FormerClients: call.Record.GetFormerClients()}
-		given.ReportedActs, given.EndsProvisional, given.EarlierKeys = call.Record.GetReportedActs(), call.Record.GetEndsProvisional(), call.Record.GetEarlierKeys()
+		given.ReportedActs, given.EndsInterim, given.EarlierKeys = call.Record.GetReportedActs(), call.Record.GetEndsInterim(), call.Record.GetEarlierKeys()
 		if len(given.Enrolments) > 0 {
 			a.changeAccess(c, change, func() { a.enroll(c, given, answer) })
 			return

@@ -84,7 +84,7 @@ func requestedChange(call *pb.ControlCall, m *pb.ClusterMap) (*pb.AccessChange, 
 		change.Labels, change.TokenNames = given.Labels, given.TokenNames
 	}
 	if m.LevelInUse() >= pb.Level5 {
-		change.EndsProvisional, change.EarlierKeys = given.EndsProvisional, given.EarlierKeys
+		change.EndsInterim, change.EarlierKeys = given.EndsInterim, given.EarlierKeys
 	}
 	if call.Confirm != nil && access.GetUnconfirmed() {
 		if *call.Confirm != access.Number {

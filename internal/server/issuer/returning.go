@@ -13,7 +13,7 @@ import (
 // The admin's word shows that it was not, and so does a joined key's own move to the new CA.
 //
 // The nodes of a cluster that is restored during a replacement have only the new CA's certificates, so no old profile can verify them.
-// Any other listed key therefore gets a provisional certificate, which counts for as long as its own would have.
+// Any other listed key therefore gets an interim certificate, which counts for as long as its own would have.
 
 // standing is what a certificate's CA means for its renewal.
 type standing int
@@ -22,8 +22,8 @@ const (
 	served standing = iota
 	// returning means that no node serves the CA, and that the key moves to the new one.
 	returning
-	// provisional means that it moves only until the former CA is retired.
-	provisional
+	// interim means that it moves only until the former CA is retired.
+	interim
 )
 
 // checkReplaced refuses a certificate of an earlier CA, unless it may be renewed.
@@ -39,7 +39,7 @@ func (f *facts) checkReplaced(old held) (standing, error) {
 	case f.isRenewed(old) || f.joinedMayReturn(old):
 		return returning, nil
 	case old.ca.Equal(ca.Former) && f.RestoredBeforeRetiring(ca.Key()) && f.machines.LevelInUse() >= pb.Level5:
-		return provisional, nil
+		return interim, nil
 	}
 	return served, errEndedWithCA(old.Identity)
 }

@@ -124,7 +124,7 @@ func (f *facts) renew(old held) (decision, error) {
 		old.Expires = later.Expires // The restore has lost the key's first renewal.
 	}
 	returns := standing != served
-	grant.Provisional = standing == provisional || grant.Provisional && !f.isRenewed(old)
+	grant.Interim = standing == interim || grant.Interim && !f.isRenewed(old)
 	// A client that may not renew still gets the new CA, with the expiry and the rights that it has.
 	mayRenew := !old.NoRenewal && (grant.Token != "" || f.LetsRenew(&old.Identity))
 	onlyMoves := returns && !mayRenew && f.now.Before(old.Expires)
@@ -133,7 +133,7 @@ func (f *facts) renew(old held) (decision, error) {
 		return decision{}, fmt.Errorf("only clients renew by themselves, and not %q: run ledgerlock renew with ca.key", old.Name)
 	case f.Ends(&old.Identity) || old.Enrolled < entry.Enrolled:
 		return decision{}, fmt.Errorf("%s has been revoked", old.Identity)
-	case grant.Provisional && !f.RestoredBeforeRetiring(f.own.CA.Key()):
+	case grant.Interim && !f.RestoredBeforeRetiring(f.own.CA.Key()):
 		return decision{}, errEndedWithCA(old.Identity)
 	case old.NoRenewal && !onlyMoves:
 		return decision{}, fmt.Errorf("%s was enrolled with --no-renewal", old.Identity)
@@ -158,7 +158,7 @@ func (f *facts) renew(old held) (decision, error) {
 		grant.InTransit = !d.ca.Equal(old.ca)
 	}
 	// The former CA's clients are listed with their rights.
-	if mayRenew && d.ca.Equal(f.own.CA.Key()) && !grant.Provisional && widens(rights, old.Identity) {
+	if mayRenew && d.ca.Equal(f.own.CA.Key()) && !grant.Interim && widens(rights, old.Identity) {
 		d.id = d.id.WithRights(rights)
 	}
 	key := pki.ClientKeyFor(old.public, d.id)

@@ -185,7 +185,7 @@ func TestAClientThatMayNotRenewReturnsWithItsExpiryAndNotAfterIt(t *testing.T) {
 	must.Fail(t, failure(d.renews(enrolled)), "--no-renewal")
 }
 
-func TestAProvisionalKeyEndsWithTheFormerCAUnlessTheAdminHasRenewedIt(t *testing.T) {
+func TestAnInterimKeyEndsWithTheFormerCAUnlessTheAdminHasRenewedIt(t *testing.T) {
 	d := newDesk()
 	d.machines.Values = pb.FirstValues()
 	stolen, renewed, unlisted := d.issues(reader("a", "a/")), d.issues(reader("b", "b/")), d.issues(reader("c", "c/"))

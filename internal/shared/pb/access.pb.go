@@ -109,10 +109,10 @@ type AccessChange struct {
 	Labels     []*Labelling `protobuf:"bytes,1800,rep,name=labels,proto3" json:"labels,omitempty"`
 	TokenNames *TokenNames  `protobuf:"bytes,1801,opt,name=token_names,json=tokenNames,proto3" json:"token_names,omitempty"`
 	// These need feature level 5.
-	EndsProvisional bool         `protobuf:"varint,1900,opt,name=ends_provisional,json=endsProvisional,proto3" json:"ends_provisional,omitempty"` // It ends a CA's list, and so the provisional keys. No node may serve a client without it.
-	EarlierKeys     []*Enrolment `protobuf:"bytes,1901,rep,name=earlier_keys,json=earlierKeys,proto3" json:"earlier_keys,omitempty"`              // keys that were enrolled without a record: only names, keys and enrolled are set
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	EndsInterim   bool         `protobuf:"varint,1900,opt,name=ends_interim,json=endsInterim,proto3" json:"ends_interim,omitempty"` // It ends a CA's list, and so the interim keys. No node may serve a client without it.
+	EarlierKeys   []*Enrolment `protobuf:"bytes,1901,rep,name=earlier_keys,json=earlierKeys,proto3" json:"earlier_keys,omitempty"`  // keys that were enrolled without a record: only names, keys and enrolled are set
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
@@ -320,9 +320,9 @@ func (x *AccessChange) GetTokenNames() *TokenNames {
 	return nil
 }
 
-func (x *AccessChange) GetEndsProvisional() bool {
+func (x *AccessChange) GetEndsInterim() bool {
 	if x != nil {
-		return x.EndsProvisional
+		return x.EndsInterim
 	}
 	return false
 }
@@ -1161,7 +1161,7 @@ const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
 	"ledgerlock\x1a\rcluster.proto\x1a\n" +
-	"join.proto\x1a\flabels.proto\x1a\x0eregister.proto\"\xe2\f\n" +
+	"join.proto\x1a\flabels.proto\x1a\x0eregister.proto\"\xda\f\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x17\n" +
@@ -1193,8 +1193,8 @@ const file_access_proto_rawDesc = "" +
 	"\fconnected_ca\x18\x9b\x05 \x01(\fR\vconnectedCa\x12.\n" +
 	"\x06labels\x18\x88\x0e \x03(\v2\x15.ledgerlock.LabellingR\x06labels\x128\n" +
 	"\vtoken_names\x18\x89\x0e \x01(\v2\x16.ledgerlock.TokenNamesR\n" +
-	"tokenNames\x12*\n" +
-	"\x10ends_provisional\x18\xec\x0e \x01(\bR\x0fendsProvisional\x129\n" +
+	"tokenNames\x12\"\n" +
+	"\fends_interim\x18\xec\x0e \x01(\bR\vendsInterim\x129\n" +
 	"\fearlier_keys\x18\xed\x0e \x03(\v2\x15.ledgerlock.EnrolmentR\vearlierKeys\x1ao\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +

@@ -112,7 +112,7 @@ func (m *AccessChange) CloneVT() *AccessChange {
 	r.Grace = m.Grace.CloneVT()
 	r.Renewers = m.Renewers.CloneVT()
 	r.TokenNames = m.TokenNames.CloneVT()
-	r.EndsProvisional = m.EndsProvisional
+	r.EndsInterim = m.EndsInterim
 	if rhs := m.Previous; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -787,7 +787,7 @@ func (this *AccessChange) EqualVT(that *AccessChange) bool {
 	if !this.TokenNames.EqualVT(that.TokenNames) {
 		return false
 	}
-	if this.EndsProvisional != that.EndsProvisional {
+	if this.EndsInterim != that.EndsInterim {
 		return false
 	}
 	if len(this.EarlierKeys) != len(that.EarlierKeys) {
@@ -1577,9 +1577,9 @@ func (m *AccessChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
-	if m.EndsProvisional {
+	if m.EndsInterim {
 		i--
-		if m.EndsProvisional {
+		if m.EndsInterim {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2739,7 +2739,7 @@ func (m *AccessChange) SizeVT() (n int) {
 		l = m.TokenNames.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.EndsProvisional {
+	if m.EndsInterim {
 		n += 3
 	}
 	if len(m.EarlierKeys) > 0 {
@@ -4344,7 +4344,7 @@ func (m *AccessChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 1900:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndsProvisional", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsInterim", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4361,7 +4361,7 @@ func (m *AccessChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.EndsProvisional = bool(v != 0)
+			m.EndsInterim = bool(v != 0)
 		case 1901:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierKeys", wireType)

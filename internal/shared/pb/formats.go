@@ -34,7 +34,7 @@ const (
 	//   - the restating of openers. A shard with a hole or a forked cut in its past restates itself once more (ledger/legacy.go).
 	//   - enrolled keys in the access log (register/keys.go), and tokens that give a name the rights that it has by then (register/replace.go).
 	//   - the refusal of a replacing join that was judged before a new CA's list (control/issuer.go).
-	//   - provisional keys and their end (issuer/returning.go), and the keys that earlier releases enrolled (register/keys.go).
+	//   - interim keys and their end (issuer/returning.go), and the keys that earlier releases enrolled (register/keys.go).
 	//   - tickets that outlast the removal of a node whose folder is destroyed (control/tickets.go).
 	//   - the time of each node's last move (control/readdress.go).
 	Level5 = 5

@@ -404,7 +404,7 @@ type Certified struct {
 	Consents        [][]byte               `protobuf:"bytes,7,rep,name=consents,proto3" json:"consents,omitempty"`                                            // with joins, one for each name: the token's signature, and then the key in DER
 	InTransit       bool                   `protobuf:"varint,8,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`                        // From level 3 on: the keys come from the former CA, and their holders may not have the new certificates.
 	ReplacesUntilMs int64                  `protobuf:"varint,1800,opt,name=replaces_until_ms,json=replacesUntilMs,proto3" json:"replaces_until_ms,omitempty"` // With joins, and if not 0: the names' earlier keys end here, and this is the token's expiry.
-	Provisional     bool                   `protobuf:"varint,1900,opt,name=provisional,proto3" json:"provisional,omitempty"`                                  // From level 5 on: the keys are the former CA's, and count under this one only until that is retired.
+	Interim         bool                   `protobuf:"varint,1900,opt,name=interim,proto3" json:"interim,omitempty"`                                          // From level 5 on: the keys are the former CA's, and count under this one only until that is retired.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -502,9 +502,9 @@ func (x *Certified) GetReplacesUntilMs() int64 {
 	return 0
 }
 
-func (x *Certified) GetProvisional() bool {
+func (x *Certified) GetInterim() bool {
 	if x != nil {
-		return x.Provisional
+		return x.Interim
 	}
 	return false
 }
@@ -928,7 +928,7 @@ const file_join_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x11.ledgerlock.TokenR\x05token\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x04R\x04used\x12\x18\n" +
 	"\arevoked\x18\x03 \x01(\bR\arevoked\x12*\n" +
-	"\x11ended_by_rotation\x18\x04 \x01(\bR\x0fendedByRotation\"\xac\x02\n" +
+	"\x11ended_by_rotation\x18\x04 \x01(\bR\x0fendedByRotation\"\xa4\x02\n" +
 	"\tCertified\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.ledgerlock.EnrolmentR\x05terms\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x0e\n" +
@@ -939,8 +939,8 @@ const file_join_proto_rawDesc = "" +
 	"\bconsents\x18\a \x03(\fR\bconsents\x12\x1d\n" +
 	"\n" +
 	"in_transit\x18\b \x01(\bR\tinTransit\x12+\n" +
-	"\x11replaces_until_ms\x18\x88\x0e \x01(\x03R\x0freplacesUntilMs\x12!\n" +
-	"\vprovisional\x18\xec\x0e \x01(\bR\vprovisional\"3\n" +
+	"\x11replaces_until_ms\x18\x88\x0e \x01(\x03R\x0freplacesUntilMs\x12\x19\n" +
+	"\ainterim\x18\xec\x0e \x01(\bR\ainterim\"3\n" +
 	"\x05Grace\x12\x0e\n" +
 	"\x02ms\x18\x01 \x01(\x03R\x02ms\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"B\n" +

@@ -157,7 +157,7 @@ func (m *Certified) CloneVT() *Certified {
 	r.Joins = m.Joins
 	r.InTransit = m.InTransit
 	r.ReplacesUntilMs = m.ReplacesUntilMs
-	r.Provisional = m.Provisional
+	r.Interim = m.Interim
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -565,7 +565,7 @@ func (this *Certified) EqualVT(that *Certified) bool {
 	if this.ReplacesUntilMs != that.ReplacesUntilMs {
 		return false
 	}
-	if this.Provisional != that.Provisional {
+	if this.Interim != that.Interim {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1124,9 +1124,9 @@ func (m *Certified) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Provisional {
+	if m.Interim {
 		i--
-		if m.Provisional {
+		if m.Interim {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1751,7 +1751,7 @@ func (m *Certified) SizeVT() (n int) {
 	if m.ReplacesUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacesUntilMs))
 	}
-	if m.Provisional {
+	if m.Interim {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3123,7 +3123,7 @@ func (m *Certified) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 1900:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Interim", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3140,7 +3140,7 @@ func (m *Certified) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Provisional = bool(v != 0)
+			m.Interim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,7 +45,7 @@ func ListRenewed(issuer *pki.Issuer, keys []pki.ClientKey) []*pb.AccessChange {
 // It must be in the log before any node retires that. Unlike an act it is anchored, so a restore notices if it is missing.
 func EndList(issuer *pki.Issuer) *pb.AccessChange {
 	end := &pb.AccessChange_FormerClients{Ca: issuer.CA.Key(), Signature: issuer.SignClientList(nil, false)}
-	return &pb.AccessChange{FormerClients: end, EndsProvisional: true}
+	return &pb.AccessChange{FormerClients: end, EndsInterim: true}
 }
 
 func (t *Table) addFormerClients(part *pb.AccessChange_FormerClients) {
@@ -87,13 +87,13 @@ func (t *Table) RestoredBeforeRetiring(ca ed25519.PublicKey) bool {
 	return t.replacing == replacement{pki.KeyID(ca), true}
 }
 
-// EndedWithFormerCA reports whether a certificate is provisional, and the former CA has been retired since.
+// EndedWithFormerCA reports whether a certificate is interim, and the former CA has been retired since.
 func (t *Table) EndedWithFormerCA(who *pki.Identity) bool {
-	if !t.hasProvisional || who.Online == nil {
+	if !t.hasInterim || who.Online == nil {
 		return false
 	}
 	grant, _ := t.Grant(who.Online.CA, who.Online.Key)
-	return grant.Provisional && !t.RestoredBeforeRetiring(who.Online.CA)
+	return grant.Interim && !t.RestoredBeforeRetiring(who.Online.CA)
 }
 
 // Replaced reports whether the log has the list of a CA that came after this one.

@@ -27,8 +27,8 @@ type Grant struct {
 	Token string
 	// InTransit says that the key has been moved to this CA, and its holder has yet to show that it has the new certificate.
 	InTransit bool
-	// Provisional says that the key is a client of the former CA, which a restored cluster's nodes can't serve as such. It ends with that CA.
-	Provisional bool
+	// Interim says that the key is a client of the former CA, which a restored cluster's nodes can't serve as such. It ends with that CA.
+	Interim bool
 }
 
 // issuance is the part of a Table that is about the online issuer. A snapshot shares its slices, so none is changed in place.
@@ -38,8 +38,8 @@ type issuance struct {
 	renewers         *pb.Renewers
 	// mayLackIssuers is set by a restore that may have lost changes, until the earlier issuers are retired.
 	mayLackIssuers bool
-	// hasProvisional is set once any key has been provisional, which spares other clusters a look-up for each client.
-	hasProvisional bool
+	// hasInterim is set once any key has been interim, which spares other clusters a look-up for each client.
+	hasInterim bool
 	// The table's keys have indexes into these two, since they are many.
 	cas    []string
 	grants []Grant
@@ -73,7 +73,7 @@ func compareRights(a, b nameWithRights) int {
 func Certifying(id pki.Identity, key pki.ClientKey, ca ed25519.PublicKey, g Grant, label string) *pb.Certified {
 	terms := termsOf(id)
 	terms.Names, terms.Token, terms.Renews = []string{id.Name}, label, true
-	return &pb.Certified{Terms: terms, Keys: [][]byte{key[:]}, Ca: ca, TermMs: g.Term.Milliseconds(), Token: g.Token, InTransit: g.InTransit, Provisional: g.Provisional}
+	return &pb.Certified{Terms: terms, Keys: [][]byte{key[:]}, Ca: ca, TermMs: g.Term.Milliseconds(), Token: g.Token, InTransit: g.InTransit, Interim: g.Interim}
 }
 
 // Merge returns the same keys in few records. It changes none of those that it is given.
@@ -108,8 +108,8 @@ func (t *Table) applyIssuance(change *pb.AccessChange) {
 	for _, c := range change.GetCertified() {
 		t.enroll(c.Terms)
 		t.internCA(c.Ca)
-		g := Grant{time.Duration(c.TermMs) * time.Millisecond, c.Token, c.InTransit, c.Provisional}
-		t.hasProvisional = t.hasProvisional || c.Provisional
+		g := Grant{time.Duration(c.TermMs) * time.Millisecond, c.Token, c.InTransit, c.Interim}
+		t.hasInterim = t.hasInterim || c.Interim
 		if _, ok := t.knownGrants[g]; !ok {
 			t.knownGrants[g], t.grants = int32(len(t.grants)), append(t.grants, g)
 		}

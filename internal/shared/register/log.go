@@ -51,7 +51,7 @@ func after(state *pb.AccessState, change *pb.AccessChange, encoded []byte) *pb.A
 
 // Revokes reports whether a change ends certificates, so that no node may serve a client without it.
 func Revokes(change *pb.AccessChange) bool {
-	return len(change.Revocations) > 0 || len(change.RetiredIssuers) > 0 || change.EndsProvisional
+	return len(change.Revocations) > 0 || len(change.RetiredIssuers) > 0 || change.EndsInterim
 }
 
 // Batches yields changes that hold some entries, and take about so many bytes each. With each comes its last name.

@@ -154,7 +154,7 @@ func (t *Table) entry(name string, r row) Entry {
 }
 
 // Ends is Entry.Ends for a certificate's name. It is quicker, and allocates nothing unless the certificate is from before the register.
-// It also ends the certificates of an online issuer that has been retired, and the provisional ones of a former CA that has.
+// It also ends the certificates of an online issuer that has been retired, and the interim ones of a former CA that has.
 func (t *Table) Ends(who *pki.Identity) bool {
 	if len(t.retired) > 0 && who.Online != nil && has(t.retired, who.Online.Issuer) || t.EndedWithFormerCA(who) {
 		return true
