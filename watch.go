@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,8 +31,8 @@ const (
 	probeAfter = time.Second
 	// maxCrowdPause bounds how long a watch waits to ask again, while its node answers the rest of a crowd.
 	maxCrowdPause = time.Second
-	// A watch that waits for its time to connect polls within these bounds. The longer the wait, the larger the fleet.
-	minPoll, maxPoll = 2 * time.Second, 30 * time.Second
+	// leastConnectTime is how long a watch that is about to give up may still take to connect.
+	leastConnectTime = 2 * time.Second
 )
 
 // WatchOption changes a watch's defaults.
@@ -107,6 +108,7 @@ type watch struct {
 	patience         time.Duration // This is 0 if the watch never gives up.
 	report           func(error)
 	yield            func(Value, error) bool
+	watcher          *link.Watcher
 
 	at       Head // This is the last version that was yielded or skipped.
 	head     Head // This was the object's head when the watch last made contact.
@@ -121,11 +123,18 @@ func (w *watch) run(ctx context.Context) error {
 	if w.heartbeat < MinHeartbeat {
 		return fmt.Errorf("%w: a heartbeat is at least %s", ErrInvalid, MinHeartbeat)
 	}
-	defer w.pool.KeepConnection()()
+	if w.at.Version == 0 && !w.at.Hash.IsZero() {
+		return fmt.Errorf("%w: version 0 has no hash", ErrInvalid)
+	}
+	w.watcher = w.pool.NewWatcher(w.heartbeat)
+	defer w.watcher.Close()
 	for lostAt := w.rt.Elapsed(); ; {
-		err := w.makeContact(ctx, w.within(lostAt, contactTimeout), nil)
+		err := w.makeContact(ctx, w.within(lostAt, contactTimeout))
 		if err == nil {
-			err = w.connect(ctx, &lostAt)
+			err = w.followByLease(ctx, &lostAt)
+		}
+		if err == nil {
+			err = w.connect(ctx, lostAt)
 		}
 		reached := err == nil
 		if reached {
@@ -151,6 +160,7 @@ func (w *watch) run(ctx context.Context) error {
 		if !host.Sleep(ctx, w.rt, w.within(lostAt, host.Jitter(min(25*time.Millisecond<<min(2*w.failures, 20), w.heartbeat/4)))) {
 			return context.Cause(ctx)
 		}
+		w.watcher.AwaitTurn(ctx, w.within(lostAt, math.MaxInt64/2))
 		if w.within(lostAt, contactTimeout) <= 0 {
 			return link.Timeoutf("timed out after %s out of touch: %v", w.patience, passing.error)
 		}
@@ -164,39 +174,45 @@ func (w *watch) reportContact() {
 	}
 }
 
-// connect gets the connection on which a node holds the watch, unless the contact was made on one. After an outage a whole fleet
-// wants that, so a node gives each client its time to come. Until then the watch polls by datagram, and passes on what it finds.
-// Heard is when it was last in touch.
-func (w *watch) connect(ctx context.Context, heard *time.Duration) error {
-	for every := minPoll; !w.pool.IsConnected(); {
-		wait, err := w.pool.SlotToConnect(ctx, max(w.within(*heard, contactTimeout), minPoll))
-		if err == nil && wait == 0 {
-			err = w.pool.Connect(ctx, max(w.within(*heard, contactTimeout), minPoll))
-		}
-		if err != nil && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClientClosed) {
-			return outage{err}
-		} else if err != nil || wait == 0 {
-			return err
-		}
-		*heard, w.failures = w.rt.Elapsed(), 0
-		for w.reportContact(); w.at.Version < w.head.Version && (err == nil || errors.Is(err, errLate)); {
+// followByLease passes on the object's versions until the watch is to have a connection. After an outage a whole fleet wants one,
+// so a node holds each watch by datagram until it has room and time for that. Heard is when the watch was last in touch.
+func (w *watch) followByLease(ctx context.Context, heard *time.Duration) error {
+	for w.watcher.IsLeased(w.at == w.head) {
+		w.failures = 0
+		w.reportContact()
+		var err error
+		if w.at == w.head && w.watcher.Await(ctx, contactTimeout) == link.Moved {
+			w.head = Head{Version: w.at.Version + 1}
+			err = w.readPage(ctx, w.read)
+		} else if w.at.Version == w.head.Version && w.at != w.head {
 			err = w.readOn(ctx)
 		}
-		if err != nil {
+		for w.at.Version < w.head.Version && (err == nil || errors.Is(err, errLate)) {
+			err = w.readOn(ctx)
+		}
+		*heard = w.rt.Elapsed()
+		if err != nil && !errors.Is(err, errLate) {
 			return err
 		}
-		every = min(max(wait/2, every), maxPoll, w.heartbeat)
-		if !host.Sleep(ctx, w.rt, min(wait, host.Jitter(every))) {
-			return context.Cause(ctx)
+		if w.watcher.IsOutOfTurn() {
+			return outage{link.ErrOutOfTurn}
+		} else if !w.watcher.IsLeased(false) {
+			return nil
 		}
-		if *heard = w.rt.Elapsed(); wait > minPoll/2 {
-			agent := w.pool.NameAgent(new(pb.Watch), min(maxPoll, w.heartbeat))
-			if err := w.makeContact(ctx, w.within(*heard, contactTimeout), agent); err != nil {
-				return err
-			}
+		if err := w.makeContact(ctx, w.within(*heard, contactTimeout)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// connect gets the connection on which a node holds the watch, unless the contact was made on one.
+func (w *watch) connect(ctx context.Context, heard time.Duration) error {
+	err := w.watcher.Connect(ctx, max(w.within(heard, contactTimeout), leastConnectTime))
+	if err != nil && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClientClosed) {
+		return outage{err}
+	}
+	return err
 }
 
 // within shortens a wait to what is left of the watch's patience.
@@ -257,9 +273,9 @@ func (w *watch) readWhileInTouch(ctx context.Context, read *pb.Read, by reader) 
 }
 
 // makeContact reads the head. So it fetches the keys, and checks the shard against what this client has proof of.
-// Only a poll stands for an agent's watch, since a node can't tell when an agent that polls has been switched off.
-func (w *watch) makeContact(ctx context.Context, limit time.Duration, standsFor *pb.Watch) error {
-	p, err := w.readWithin(ctx, max(limit, 0), &pb.Read{StandsFor: standsFor}, w.read)
+// Without a connection, the same read has the node hold the watch.
+func (w *watch) makeContact(ctx context.Context, limit time.Duration) error {
+	p, err := w.readWithin(ctx, max(limit, 0), &pb.Read{StandsFor: w.watcher.StandIn(w.at.Message())}, w.read)
 	switch w.head = p.head; {
 	case err != nil:
 		return err

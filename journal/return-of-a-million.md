@@ -242,3 +242,8 @@ node-35 passed its memory budget
 the history breaks promises:
 177 against "every call and every UNKNOWN ends once faults stop"
 ```
+
+## With watches that need no connection
+
+The question: with [leases](watches-by-lease.md), do twelve nodes on twelve hosts carry 900,000 watches, and bring 99% of the heads and verdicts back within 20 s? Does the lost site's return then stall anybody?
+One machine holds a ninetieth of that fleet behind a model of the tunnels. It takes the same 73 machines.

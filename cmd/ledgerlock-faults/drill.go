@@ -30,6 +30,7 @@ func drillCommand() *cobra.Command {
 	flags.IntVar(&d.Appliances, "appliances", 60000, "in the whole fleet, each with its own identity, connection and state directory")
 	flags.Float64Var(&d.Rate, "rate", 20000, "commits a second, of the whole fleet")
 	flags.BoolVar(&d.Watching, "watching", false, "each appliance watches its object, as an agent does")
+	flags.BoolVar(&d.WatchingBefore, "watching-before", false, "with --watching, it also does so before power-off")
 	flags.DurationVar(&d.Bound, "bound", 30*time.Second, "how long a call, or a rotation, may take with no fault")
 	flags.DurationVar(&d.Skew, "skew", 100*time.Millisecond, "the most by which two machines' clocks differ")
 	flags.DurationVar(&d.Recovery, "recovery", 150*time.Second, "how long after the start of a replacement the cluster may take to be healthy")

@@ -22,11 +22,39 @@ func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 	p.NameAgent(request.GetWatch(), heartbeat)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for {
-		if reply, err := p.hold(ctx, request, heartbeat); !errors.Is(err, errMoved) {
+	for takesLease := p.grams != nil; ; {
+		request.GetWatch().TakesLease = takesLease && p.grams.keepers <= pb.MaxLeased
+		reply, err := p.hold(ctx, request, heartbeat)
+		switch {
+		case errors.Is(err, errMoved):
+		case reply.GetLeased() == nil:
 			return reply, err
+		case p.makeRoom(ctx):
+			return nil, errNoConnection
+		default:
+			takesLease = false
 		}
 	}
+}
+
+// makeRoom closes the main connection for a node that is short of room, if only watches need it. It reports whether that is gone.
+func (p *Pool) makeRoom(ctx context.Context) bool {
+	c := p.main
+	isNeeded := func() bool {
+		return !p.usesDatagrams() || slices.ContainsFunc(slices.Collect(maps.Values(c.pending)), func(w *Call) bool { return w.request != nil })
+	}
+	step := linger/10 + p.timing.roundTrip
+	for range 10 { // A new client is still getting its ticket.
+		if c == nil || c != p.main || ctx.Err() != nil {
+			return true
+		}
+		if !isNeeded() {
+			p.letGo(errIdle)
+			return true
+		}
+		p.unlocked(func() { host.Sleep(ctx, p.rt, step) })
+	}
+	return false
 }
 
 // NameAgent has a watch name the client's agent, and returns it. It returns nil if there is no agent, or no watch.
@@ -52,7 +80,7 @@ func (c *conn) failWatches(err error) {
 	}
 }
 
-// wakeWatches has those on a main connection that is silent, or can't serve, go on by datagram, and ask a node when to connect (SlotToConnect).
+// wakeWatches has those on a main connection that is silent, or can't serve, go on by lease, until a node asks them to connect.
 // It reports whether nothing else needs a connection, so that a fleet whose connections have failed does not dial all at once.
 func (p *Pool) wakeWatches() (onlyThose bool) {
 	if !p.usesDatagrams() || !p.mainIsSilent() && !p.main.awaitsSlot {

@@ -2,9 +2,11 @@ package link
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // A client that has no call to make still needs a live connection, or it would not hear of new nodes before the old ones are gone.
@@ -18,17 +20,52 @@ const (
 	firstRedial = 10 * time.Second
 )
 
+// ErrOutOfTurn is the trouble of a client that has lost its ticket, and waits for its turn to get another.
+var ErrOutOfTurn = errors.New("the client's datagrams no longer serve, and it waits for its turn to connect")
+
+// redialing spreads out the dials that nobody waits for, once datagrams have stopped serving. An emergency rotation does that to a whole fleet,
+// whose handshakes would fill the network for good. Only a caller's own call dials at once. See journal/handshakes-after-an-emergency.md.
+type redialing struct {
+	spread time.Duration // A node has stated this since datagrams last stopped serving.
+	turnAt time.Duration
+}
+
+func (r *redialing) hear(reply *pb.Reply) {
+	if reply.Hello != nil || reply.Leased != nil {
+		r.spread = min(time.Duration(reply.RedialWithinMs)*time.Millisecond, outOfTouch)
+	}
+}
+
+// takeTurn draws the client's turn, and returns the time until then.
+func (r *redialing) takeTurn(now time.Duration) (wait time.Duration) {
+	if r.spread > 0 {
+		wait = time.Duration(host.Random() % uint64(r.spread))
+	}
+	r.spread, r.turnAt = 0, now+wait
+	return wait
+}
+
+// untilTurn is 0 unless the client waits for that.
+func (p *Pool) untilTurn() time.Duration {
+	if p.absence == nil {
+		return 0
+	}
+	return max(p.redialing.turnAt-p.rt.Elapsed(), 0)
+}
+
+func unhurried(w *Call) { w.unhurried = true }
+
 // stayInTouch gets an idle client a new main connection soon after it has lost one, so that it goes on hearing of changes.
 // One that uses datagrams checks in by those instead (ticket.go).
 func (p *Pool) stayInTouch() {
 	if p.closed || p.absence != nil || p.usesDatagrams() {
 		return
 	}
-	back, pause := p.rt.NewSignal(), p.redialPause()
+	back, pause := p.rt.NewSignal(), host.Jitter(p.redialPause())+p.redialing.takeTurn(p.rt.Elapsed())
 	p.absence = back
 	p.rt.Go(func() {
-		for !back.Wait(context.Background(), host.Jitter(pause)) {
-			pause = p.redial()
+		for !back.Wait(context.Background(), pause) {
+			pause = host.Jitter(p.redial())
 		}
 	})
 }
@@ -50,6 +87,7 @@ func (p *Pool) inTouch() {
 	if p.absence != nil {
 		p.absence.Notify()
 		p.absence = nil
+		p.lease.wakeAll()
 	}
 }
 

@@ -45,23 +45,25 @@ type Pool struct {
 	afterClose       func()                        // This may be nil.
 	profileAddresses atomic.Pointer[[]string]      // These are sorted.
 
-	mu       sync.Mutex // This guards all fields below, and every conn and call.
-	closed   bool
-	main     *conn              // This is nil if there is no main connection.
-	waiting  []*Call            // These calls wait for a main connection.
-	absence  host.Signal        // This wakes the goroutine that replaces a lost main connection. It is nil if none runs.
-	redials  int                // This counts that goroutine's tries since a connection last lasted.
-	closing  host.Signal        // This ends the goroutine that tests an idle connection. It is nil until that runs.
-	searcher host.Signal        // This wakes the goroutine that starts dials. It is nil if none runs.
-	givenUp  []*pb.ConnectionID // Their nodes may still hold these connections.
-	lastTag  uint64
-	homeKey  string // This stands for the profile's addresses.
-	timing   timing
-	search   search
-	routes   routes
-	mover    mover
-	leaver   leaver
-	grams    *datagrams // This is nil if every call goes over TLS. The pointer never changes after the first call.
+	mu        sync.Mutex // This guards all fields below, and every conn and call.
+	closed    bool
+	main      *conn              // This is nil if there is no main connection.
+	waiting   []*Call            // These calls wait for a main connection.
+	absence   host.Signal        // This wakes the goroutine that replaces a lost main connection. It is nil if none runs.
+	redials   int                // This counts that goroutine's tries since a connection last lasted.
+	closing   host.Signal        // This ends the goroutine that tests an idle connection. It is nil until that runs.
+	searcher  host.Signal        // This wakes the goroutine that starts dials. It is nil if none runs.
+	givenUp   []*pb.ConnectionID // Their nodes may still hold these connections.
+	lastTag   uint64
+	homeKey   string // This stands for the profile's addresses.
+	timing    timing
+	search    search
+	routes    routes
+	mover     mover
+	leaver    leaver
+	lease     lease
+	redialing redialing
+	grams     *datagrams // This is nil if every call goes over TLS. The pointer never changes after the first call.
 
 	lastArrival  atomic.Int64 // A part of a large reply last came then.
 	heardOfQueue atomic.Bool  // Until this is set, no gate has ever been closed.
@@ -135,7 +137,7 @@ func (p *Pool) Now() (now time.Time, known bool) {
 func (p *Pool) IsConnected() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.main != nil && p.main.greeted && (p.main.doubt == nil || !p.usesDatagrams())
+	return p.isConnected()
 }
 
 func (p *Pool) setClock(millis int64, now time.Duration) {

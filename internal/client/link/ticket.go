@@ -470,7 +470,7 @@ func (p *Pool) checkIn(now time.Duration) time.Duration {
 	if p.timing.roundTrip >= distantFrom {
 		every *= distantCheckIns
 	}
-	if every = min(every, outOfTouch); p.main != nil { // That brings the news, and has its own tests.
+	if every = min(every, outOfTouch); p.main != nil || p.lease.flow != nil { // Each brings the news, and has its own tests.
 		heardAt = now
 	}
 	if now >= g.checkInAt && now < heardAt+every/2 {
@@ -485,7 +485,7 @@ func (p *Pool) checkIn(now time.Duration) time.Duration {
 		if p.renewer != nil {
 			p.followProfile(holder)
 		}
-		_, err := p.pingWithin(context.Background(), limit, func(*Call) {})
+		_, err := p.pingWithin(context.Background(), limit, unhurried)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if g.checkIns++; err == nil {

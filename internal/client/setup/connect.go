@@ -61,6 +61,7 @@ func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verif
 	}
 	pool.RunsAt(s.Place)
 	pool.OnAnswer(s.OnAnswer)
+	pool.OnLease(s.OnLease)
 	if s.DialUDP != nil && credentials.Identity.Role == pki.Client {
 		pool.UseDatagrams(leading(verifier, credentials), s.ticketStoreOf(credentials))
 	}

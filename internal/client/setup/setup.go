@@ -26,6 +26,8 @@ type Client struct {
 	DialUDP transport.DialFunc
 	// OnAnswer is told how each call's answer has come. It must not wait.
 	OnAnswer func(byDatagram bool)
+	// OnLease is told whenever a node says that it holds a watch without a connection. It must not wait.
+	OnLease func()
 	// Applicant goes with Network. It returns the network on which a key asks for a certificate. Without it, such a client does not renew.
 	Applicant func(crypto.Signer) transport.Network
 	// OnRenewal is told of each try to renew.

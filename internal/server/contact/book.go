@@ -2,7 +2,7 @@
 //
 // An agent names the marker of its report in each watch, so its node records which connection is whose (book.go). The time of a
 // connection's last request is one that package session keeps anyway, so neither a commit nor a heartbeat does any work here.
-// An agent that waits for its turn to connect polls by datagram, and names its marker in each poll.
+// An agent that waits for its turn to connect has a lease, and names its marker in each datagram for that, which is called a poll here.
 // Only a clean stop writes the record to a disk (handover.go). A node that is asked puts the question to every node (inquiry.go), and says that an
 // agent is off only if all of them answer, and none can have forgotten it (judge.go).
 //
@@ -85,6 +85,8 @@ type visit struct {
 	heartbeat      time.Duration
 	ended          time.Duration // This is 0 while it is open.
 	dismissed      bool          // The node has ended it, which says nothing about the agent. So it is judged as if it were open.
+	lease          uint64        // This is 0 unless it stands for the polls of that lease.
+	rivals         []visit       // These are the last polls of the agent's other leases, which may be its clones'.
 	overlaps       []uint64
 	watchedReport  uint64
 	owesReport     bool
@@ -135,29 +137,63 @@ func (b *Book) NoteWatch(c *session.Session, request *pb.Request) {
 		b.conns[c] = agentConn{agents: append(agents, key), heartbeat: time.Duration(request.GetWatch().GetHeartbeatMs()) * time.Millisecond}
 		b.agents[key] = append(b.agents[key], c)
 	}
-	report, _, _ := strings.Cut(marker, proof.ReportMark)
-	conn, hash := b.conns[c], request.GetWatch().GetHash()
-	if conn.owesReport = request.GetWatch().GetOwesReport(); request.Object == report && len(hash) == sha256.Size {
-		conn.watchedReport = binary.BigEndian.Uint64(hash)
-	}
+	conn := b.conns[c]
+	conn.owesReport = request.GetWatch().GetOwesReport()
+	conn.watchedReport = cmp.Or(watchedReport(marker, request.Object, request.GetWatch()), conn.watchedReport)
 	b.conns[c] = conn
 }
 
-// NotePoll records an agent that reads by datagram in place of a watch, as it does until its turn to connect has come.
+// watchedReport is as in a pb.Sighting, if a watch of an object is that of a marker's report. Otherwise it is 0.
+func watchedReport(marker, object string, watch *pb.Watch) uint64 {
+	if report, _, _ := strings.Cut(marker, proof.ReportMark); object != report || len(watch.GetHash()) != sha256.Size {
+		return 0
+	}
+	return binary.BigEndian.Uint64(watch.Hash)
+}
+
+// NotePoll records an agent whose datagram stands in for a watch, as it does until its turn to connect has come.
 // The call has been admitted. The poll counts as a connection that the node has ended, which says nothing about the agent.
-// It names no place, so clones are found only once they have connected. Polls came with Level4.
-func (b *Book) NotePoll(who *pki.Identity, watch *pb.Watch) {
+// Polls came with Level4, and leases with Level5.
+func (b *Book) NotePoll(who *pki.Identity, request *pb.Request) {
+	watch := request.StandIn()
 	if !proof.IsReportMarker(watch.Agent) || !who.CanWrite(watch.Agent) {
 		return
 	}
 	key, now := keyOf(watch.Agent), b.Runtime.Elapsed()
 	v := &visit{
-		Arrival: session.Arrival{Opened: now, Level: pb.Level4}, name: strings.Clone(who.Name),
-		heard: now, ended: now, dismissed: true, heartbeat: time.Duration(watch.HeartbeatMs) * time.Millisecond, owesReport: watch.OwesReport,
+		Arrival: session.Arrival{Machine: watch.Place.GetMachine(), Process: watch.Place.GetProcess(), Opened: now, Level: pb.Level4},
+		name:    strings.Clone(who.Name),
+		heard:   now, ended: now, dismissed: true, heartbeat: time.Duration(watch.HeartbeatMs) * time.Millisecond, owesReport: watch.OwesReport,
+		lease: watch.Lease, watchedReport: watchedReport(watch.Agent, request.Object, watch),
+	}
+	if v.lease != 0 {
+		v.Level = pb.Level5
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	for _, other := range b.departure(key).withRivals() {
+		switch {
+		case other.lease == 0 || v.lease == 0:
+		case other.lease == v.lease:
+			v.Opened, v.watchedReport = other.Opened, cmp.Or(v.watchedReport, other.watchedReport)
+		case now-other.heard <= overdueAfter(other.heartbeat):
+			v.rivals = append(v.rivals, other)
+		}
+	}
+	// The oldest are kept, since a clone shows only once two have been heard again.
+	slices.SortStableFunc(v.rivals, func(x, y visit) int { return cmp.Compare(x.Opened, y.Opened) })
+	v.rivals = v.rivals[:min(len(v.rivals), maxSightings-1)]
 	b.noteDeparture(key, v)
+}
+
+// withRivals returns a visit, which may be nil, and its rivals. None of those has rivals of its own.
+func (v *visit) withRivals() []visit {
+	if v == nil {
+		return nil
+	}
+	alone := *v
+	alone.rivals = nil
+	return append([]visit{alone}, v.rivals...)
 }
 
 // NoteClosed records the departure of a connection's agents.
@@ -269,10 +305,7 @@ func (b *Book) visitsOfAgent(key agentKey) (visits []visit) {
 	for _, c := range b.agents[key] {
 		visits = append(visits, b.visitOf(c))
 	}
-	if last := b.departure(key); last != nil {
-		visits = append(visits, *last)
-	}
-	return visits
+	return append(visits, b.departure(key).withRivals()...)
 }
 
 // visitsOfName returns a visit for each machine, which spans all the connections that the name has open from there.

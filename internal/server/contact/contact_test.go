@@ -67,9 +67,9 @@ func TestAnAgentThatPollsIsOnlineUntilItsNextPollIsOverdue(t *testing.T) {
 	r.NoteClosed(r.connect(0))
 	must.Equal(t, r.presenceAfter(time.Hour, 0), pb.Contact_OFF)
 	poll := &pb.Watch{Agent: markerOf(0), HeartbeatMs: 20_000}
-	r.NotePoll(&pki.Identity{Role: pki.Client, Write: []string{"another"}}, poll)
+	r.NotePoll(&pki.Identity{Role: pki.Client, Write: []string{"another"}}, &pb.Request{Call: &pb.Request_Read{Read: &pb.Read{StandsFor: poll}}})
 	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_OFF)
-	r.NotePoll(&pki.Identity{Role: pki.Client, Write: []string{markerOf(0)}}, poll)
+	r.NotePoll(&pki.Identity{Role: pki.Client, Write: []string{markerOf(0)}}, &pb.Request{Call: &pb.Request_Read{Read: &pb.Read{StandsFor: poll}}})
 	must.Equal(t, r.presenceAfter(29*time.Second, 0), pb.Contact_ONLINE)
 	must.Equal(t, r.presenceAfter(2*time.Second, 0), pb.Contact_OFF)
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/session"
@@ -33,8 +35,8 @@ func (h *handler) HandleDatagram(from *access.Sender, c *call.Call) {
 	case c.Request.GetPing() != nil:
 		h.greetByDatagram(from, c)
 	default:
-		if watch := c.Request.GetRead().GetStandsFor(); watch != nil {
-			h.agents.NotePoll(&from.Who, watch)
+		if watch := c.Request.GetRead().GetStandsFor(); watch != nil && watch.Lease == 0 { // This is a poll of release 0.6.
+			h.agents.NotePoll(&from.Who, c.Request)
 		}
 		h.router.Route(c, &h.batch)
 	}
@@ -57,9 +59,25 @@ func (h *handler) greetByDatagram(from *access.Sender, c *call.Call) {
 func (h *handler) ReplyingByDatagram(c *call.Call) {
 	if h.finish(c); c.Reply != nil {
 		h.clients.ReplyingByDatagram(c)
+		h.leaseWatch(c)
 		h.stampReply(c)
 		c.Reply.WantsProofs = h.resume.Waits()
 	}
+}
+
+// leaseWatch serves the watch that a call stands in for. Its client is asked to connect, or else has a lease.
+// Only the second counts as an agent's contact, since a node can't tell when an agent with a lease has been switched off.
+func (h *handler) leaseWatch(c *call.Call) {
+	from, watch := c.Caller.Sender(), c.Request.StandIn()
+	if watch.GetLease() == 0 || from == nil || c.Reply.Status != pb.Reply_OK {
+		return
+	}
+	if watch.WouldConnect && h.clients.Welcome(from.Who.Name, watch.Lease) {
+		c.Reply.Leased = &pb.Leased{Connect: true}
+		return
+	}
+	h.agents.NotePoll(&from.Who, c.Request)
+	c.Reply.Leased = &pb.Leased{Held: h.watches.Lease(c, watch)}
 }
 
 // stampReply states the gap and the depth, and sums up the greeting that a reply's caller would get.
@@ -67,9 +85,12 @@ func (h *handler) ReplyingByDatagram(c *call.Call) {
 func (h *handler) stampReply(c *call.Call) {
 	from, reply := c.Caller.Sender(), c.Reply
 	if m := h.Map(); m != h.stamp.of {
-		h.stamp = stamp{m, session.NodesStamp(m), m.Tries()}
+		h.stamp = stamp{m, session.NodesStamp(m), m.Tries(), m.Capacity().RedialWithin()}
 	}
 	reply.GapMs, reply.Depth = h.stamp.tries.GapMs, h.stamp.tries.Depth
+	if reply.Hello != nil || reply.Leased != nil {
+		reply.RedialWithinMs = uint32(h.stamp.redialWithin.Milliseconds())
+	}
 	switch hello := reply.Hello; {
 	case hello != nil: // A client keeps a pong's stamp, so that must be no newer than its greeting.
 		reply.NodesStamp = greetingStamp(session.ListStamp(hello.Nodes), hello.Renews, hello.Renew)
@@ -81,9 +102,10 @@ func (h *handler) stampReply(c *call.Call) {
 
 // stamp is what replies say of a map.
 type stamp struct {
-	of    *pb.ClusterMap
-	nodes uint64
-	tries pb.Tries
+	of           *pb.ClusterMap
+	nodes        uint64
+	tries        pb.Tries
+	redialWithin time.Duration
 }
 
 // greetingStamp covers all of a greeting but the node's own address and the times, which come with keys too. It is never 0.

@@ -131,6 +131,10 @@ func (h *handler) acknowledge(_ *session.Session, c *call.Call) {
 
 // watch holds a watch for a name that has been told of its shard's last loss. The node makes its reads in its own name, so no leader checks that.
 func (h *handler) watch(from *session.Session, c *call.Call) {
+	if h.clients.PrefersLease(c.Request.GetWatch()) {
+		c.Answer(&pb.Reply{Leased: new(pb.Leased)})
+		return
+	}
 	h.agents.NoteWatch(from, c.Request)
 	m := h.Map()
 	if epoch := m.EpochOf(m.Shard(h.router.ShardAt(proof.Locate(c.Request.Object)))); h.names.AdmitWatch(c, epoch) {

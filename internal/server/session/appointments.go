@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// A ping with would_move asks when its client may connect, as a watching agent does after an outage. The node gives out those times
+// A ping with would_move asks when its client may connect, as a watch of release 0.6 does after an outage. The node gives out those times
 // at the rate of its spare handshakes. See journal/storms-by-datagram.md.
 
 const (
@@ -38,6 +38,8 @@ type appointments struct {
 	// wantsTest says that it has found so since it last began a test. That is not to begin before testAt.
 	wantsTest bool
 	testAt    time.Duration
+	// askAgainAt is when askForTest may next want one.
+	askAgainAt time.Duration
 }
 
 // appoint gives a client its time. A node that would have to turn it away first looks for dead connections (dead.go).
@@ -74,6 +76,15 @@ func (a *appointments) next(now time.Duration, perSecond, room int) (after time.
 		return host.Jitter(latestAppointment)
 	}
 	return max(at-now, 0)
+}
+
+// askForTest wants a test for clients that can wait. A node may stay full of live connections, so it does that only rarely.
+func (a *appointments) askForTest(now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if now >= a.askAgainAt {
+		a.wantsTest, a.testAt, a.askAgainAt = true, now+headsFirstFor, now+longQuiet
+	}
 }
 
 // takeTest reports whether that test is to begin now.

@@ -94,6 +94,16 @@ func (all *quotas) remove(key quotaKey, c *Session) {
 	}
 }
 
+// count returns the number of a name's connections.
+func (all *quotas) count(key quotaKey) int {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if q := all.byName[key]; q != nil {
+		return len(q.clients)
+	}
+	return 0
+}
+
 // numbered returns a name's connection with a number, or nil.
 func (all *quotas) numbered(key quotaKey, number uint64) *Session {
 	all.mu.Lock()

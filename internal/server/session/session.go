@@ -45,6 +45,7 @@ type Set struct {
 	quotas       quotas
 	invitations  invitations
 	appointments appointments
+	welcomes     welcomes
 	expiring     atomic.Pointer[expiring]
 	lateness     lateness
 	untold       untold
@@ -130,6 +131,7 @@ func (c *Session) Serve(loops *frontend.Server, stream transport.Stream, hello *
 	if c.Who.Role == pki.Client {
 		c.all.shortage.arrivals.Add(1)
 		c.all.appointments.arrive()
+		c.all.welcomes.arrive(c.Who.Name)
 	}
 	c.stream, c.pingsWhenAsked = stream, hello.PingsWhenAsked
 	c.all.noteArrival(hello)

@@ -242,11 +242,18 @@ func (f *feed) fetch(q *queue, g *group) {
 // tell answers watchers. A crowd gets a goroutine of its own, so that it holds up no other object.
 func (f *feed) tell(watchers []*watcher, news *pb.Reply) {
 	const crowd = 64
+	watchers, nudges := f.hub.nudgeLeases(watchers, news)
 	if len(watchers) >= crowd && news.Status == pb.Reply_OK {
 		// Reading a watcher's next request costs as much as answering it, and the last in the crowd would wait for both.
 		news.RetryAfterMs = uint32((time.Duration(len(watchers)) * deliveryTime).Milliseconds())
 	}
-	if do := func() { tell(watchers, news) }; len(watchers) < crowd {
+	do := func() {
+		tell(watchers, news)
+		for _, send := range nudges {
+			send()
+		}
+	}
+	if len(watchers)+len(nudges) < crowd {
 		f.outbox = append(f.outbox, do)
 	} else {
 		f.hub.Goroutines.Go(do)

@@ -36,9 +36,12 @@ type Client interface {
 // Count is the number of watches on all the connections of one name. The zero value is ready.
 type Count struct{ watches int }
 
-// Conn is the watches of one connection.
+// Conn is the watches of one connection, or of one lease.
 type Conn struct {
-	client      Client
+	// Exactly one of these is set.
+	client Client
+	lease  *lease
+
 	name        *Count
 	watches     map[uint64]*watcher // These are keyed by their tags.
 	mostWatches int                 // This is the most that the map has held.
@@ -60,6 +63,7 @@ type Hub struct {
 	feeds  map[uint32]*feed // These are keyed by shard. Invariant: each has a goroutine that runs.
 	count  int              // Invariant: this is the number of watchers in all groups.
 	lastID uint64
+	leases leases
 
 	shares  map[*Count]*share
 	charged int // Invariant: this is the sum of the shares' charges.
@@ -67,7 +71,10 @@ type Hub struct {
 
 // NewHub returns a hub without watches.
 func NewHub(env *nodeenv.Env, router Router) *Hub {
-	return &Hub{Env: env, router: router, groups: map[key]*group{}, feeds: map[uint32]*feed{}, shares: map[*Count]*share{}}
+	return &Hub{
+		Env: env, router: router, groups: map[key]*group{}, feeds: map[uint32]*feed{}, shares: map[*Count]*share{},
+		leases: leases{byKey: map[leaseKey]*lease{}, lessees: map[string]*lessee{}},
+	}
 }
 
 const (
@@ -141,6 +148,12 @@ func (h *Hub) Watch(from *Conn, c *call.Call, epoch uint32) {
 		c.Fail(pb.Reply_UNAVAILABLE, "this node has its limit of %d watches", maxWatches)
 		return
 	}
+	h.join(from, tag, v)
+	c.Answer(nil) // The answer is pushed, once there is one.
+}
+
+// join adds a watcher to the group with a key. The caller holds the lock.
+func (h *Hub) join(from *Conn, tag uint64, v key) {
 	g := h.groups[v]
 	if g == nil {
 		v.object = strings.Clone(v.object)
@@ -157,7 +170,6 @@ func (h *Hub) Watch(from *Conn, c *call.Call, epoch uint32) {
 	from.name.watches++
 	h.count++
 	g.feed.hurry(from.name, g)
-	c.Answer(nil) // The answer is pushed, once there is one.
 }
 
 // reclaimWatches closes another connection of a client's name, which holds watches and seems to be dead.

@@ -44,6 +44,21 @@ func (c *Capacity) Tries() Tries {
 	return tries
 }
 
+// RedialWithin is the time over which a fleet spreads the handshakes that no caller waits for. The receiver may be nil.
+// They get about a tenth of the cores, and a quarter of the network. A fleet that needs less than its check-ins' own spread gets none.
+func (c *Capacity) RedialWithin() time.Duration {
+	const handshakesPerCore, packetsPerHandshake, least, most = 100, 30, 15 * time.Second, 10 * time.Minute
+	perSecond := max(uint64(c.GetCores()), 1) * handshakesPerCore
+	if packets := uint64(c.GetPacketsPerSecond()); packets != 0 {
+		perSecond = min(perSecond, max(packets/4/packetsPerHandshake, 1))
+	}
+	within := time.Duration(c.GetClients()) * time.Second / time.Duration(perSecond)
+	if within < least {
+		return 0
+	}
+	return min(within, most)
+}
+
 // Capacity returns what the map records, or nil.
 func (m *ClusterMap) Capacity() *Capacity {
 	c, data := new(Capacity), m.Value(CapacityName)

@@ -2253,39 +2253,42 @@ type Reply struct {
 	BusyForMs      uint32    `protobuf:"varint,460,opt,name=busy_for_ms,json=busyForMs,proto3" json:"busy_for_ms,omitempty"`              // also in a notice: the node is behind with its reading, so silence for this long is no sign of a failure
 	Credit         *Credit   `protobuf:"bytes,582,opt,name=credit,proto3" json:"credit,omitempty"`                                        // also in a notice: the node that sends this rations new work. Any other reply says that it does not.
 	// Clients of release 0.6 know only these. The first has them hold new commits back, and the second, in a notice, lets them go on.
-	QueueMs              uint32         `protobuf:"varint,580,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
-	QueueEnded           bool           `protobuf:"varint,581,opt,name=queue_ended,json=queueEnded,proto3" json:"queue_ended,omitempty"`
-	MoveTo               string         `protobuf:"bytes,461,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`             // in a notice: the node at this address has far fewer clients
-	Receiving            bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                    // in a notice: a request is taking long to arrive, and more of it has just come
-	EarliestMs           int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // as in Hello; comes with keys, with TOO_OLD, and in a notice
-	Padding              []byte         `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                         // answers a ping with wants_padding
-	Missing              *Versions      `protobuf:"bytes,370,opt,name=missing,proto3" json:"missing,omitempty"`                         // with DAMAGED: not even the receipts of these are left
-	Acknowledged         *Acknowledged  `protobuf:"bytes,371,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	WantsAcknowledgement bool           `protobuf:"varint,372,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"` // with the loss that answers evidence: the caller's name has to acknowledge its epoch too
-	Listing              *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
-	RecordPage           []byte         `protobuf:"bytes,500,opt,name=record_page,json=recordPage,proto3" json:"record_page,omitempty"`          // an encoded RecordPage or ControlPage
-	NoNewRecords         bool           `protobuf:"varint,640,opt,name=no_new_records,json=noNewRecords,proto3" json:"no_new_records,omitempty"` // answers a ReadRecords that has waited in vain
-	LevelInUse           uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`       // answers a Ping
-	Followed             *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
-	Leased               *Leased        `protobuf:"bytes,2200,opt,name=leased,proto3" json:"leased,omitempty"`
-	Contacts             *Contacts      `protobuf:"bytes,710,opt,name=contacts,proto3" json:"contacts,omitempty"`
-	Labels               *LabelPage     `protobuf:"bytes,1800,opt,name=labels,proto3" json:"labels,omitempty"`
-	ClusterStatus        *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
-	NodeStatus           *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
-	WantsProofs          bool           `protobuf:"varint,330,opt,name=wants_proofs,json=wantsProofs,proto3" json:"wants_proofs,omitempty"` // in a notice: the node waits for an admin's word, and asks for the client's latest proof of each shard
-	WantsPing            bool           `protobuf:"varint,1020,opt,name=wants_ping,json=wantsPing,proto3" json:"wants_ping,omitempty"`      // in a notice: the node is short of room, and closes the connection unless it shows that it is alive
-	ResumePlan           *ResumePlan    `protobuf:"bytes,331,opt,name=resume_plan,json=resumePlan,proto3" json:"resume_plan,omitempty"`
-	NodeEvidence         *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
-	Control              *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
-	ControlEntry         uint64         `protobuf:"varint,620,opt,name=control_entry,json=controlEntry,proto3" json:"control_entry,omitempty"` // that state is as of this one
-	Access               *AccessReply   `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`
-	Issued               []byte         `protobuf:"bytes,660,opt,name=issued,proto3" json:"issued,omitempty"`                         // answers an Application: a certificate
-	Renew                bool           `protobuf:"varint,661,opt,name=renew,proto3" json:"renew,omitempty"`                          // in a notice: as in Hello
-	Ca                   []byte         `protobuf:"bytes,662,opt,name=ca,proto3" json:"ca,omitempty"`                                 // in the notice that follows an applicant's Hello: the CA's certificate
-	Revision             uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
-	Nodes                *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
-	LastOwned            uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
-	Ticket               *Ticket        `protobuf:"bytes,1200,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	QueueMs              uint32        `protobuf:"varint,580,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
+	QueueEnded           bool          `protobuf:"varint,581,opt,name=queue_ended,json=queueEnded,proto3" json:"queue_ended,omitempty"`
+	MoveTo               string        `protobuf:"bytes,461,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`             // in a notice: the node at this address has far fewer clients
+	Receiving            bool          `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                    // in a notice: a request is taking long to arrive, and more of it has just come
+	EarliestMs           int64         `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // as in Hello; comes with keys, with TOO_OLD, and in a notice
+	Padding              []byte        `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                         // answers a ping with wants_padding
+	Missing              *Versions     `protobuf:"bytes,370,opt,name=missing,proto3" json:"missing,omitempty"`                         // with DAMAGED: not even the receipts of these are left
+	Acknowledged         *Acknowledged `protobuf:"bytes,371,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	WantsAcknowledgement bool          `protobuf:"varint,372,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"` // with the loss that answers evidence: the caller's name has to acknowledge its epoch too
+	Listing              *Listing      `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
+	RecordPage           []byte        `protobuf:"bytes,500,opt,name=record_page,json=recordPage,proto3" json:"record_page,omitempty"`          // an encoded RecordPage or ControlPage
+	NoNewRecords         bool          `protobuf:"varint,640,opt,name=no_new_records,json=noNewRecords,proto3" json:"no_new_records,omitempty"` // answers a ReadRecords that has waited in vain
+	LevelInUse           uint32        `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`       // answers a Ping
+	Followed             *Followed     `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
+	Leased               *Leased       `protobuf:"bytes,2200,opt,name=leased,proto3" json:"leased,omitempty"`
+	// In a pong by datagram, and with leased: the cluster needs this long for a handshake of every client. If datagrams stop serving,
+	// a client that has no call to make dials at a random time within that.
+	RedialWithinMs uint32         `protobuf:"varint,2201,opt,name=redial_within_ms,json=redialWithinMs,proto3" json:"redial_within_ms,omitempty"`
+	Contacts       *Contacts      `protobuf:"bytes,710,opt,name=contacts,proto3" json:"contacts,omitempty"`
+	Labels         *LabelPage     `protobuf:"bytes,1800,opt,name=labels,proto3" json:"labels,omitempty"`
+	ClusterStatus  *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
+	NodeStatus     *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	WantsProofs    bool           `protobuf:"varint,330,opt,name=wants_proofs,json=wantsProofs,proto3" json:"wants_proofs,omitempty"` // in a notice: the node waits for an admin's word, and asks for the client's latest proof of each shard
+	WantsPing      bool           `protobuf:"varint,1020,opt,name=wants_ping,json=wantsPing,proto3" json:"wants_ping,omitempty"`      // in a notice: the node is short of room, and closes the connection unless it shows that it is alive
+	ResumePlan     *ResumePlan    `protobuf:"bytes,331,opt,name=resume_plan,json=resumePlan,proto3" json:"resume_plan,omitempty"`
+	NodeEvidence   *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
+	Control        *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
+	ControlEntry   uint64         `protobuf:"varint,620,opt,name=control_entry,json=controlEntry,proto3" json:"control_entry,omitempty"` // that state is as of this one
+	Access         *AccessReply   `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`
+	Issued         []byte         `protobuf:"bytes,660,opt,name=issued,proto3" json:"issued,omitempty"`                         // answers an Application: a certificate
+	Renew          bool           `protobuf:"varint,661,opt,name=renew,proto3" json:"renew,omitempty"`                          // in a notice: as in Hello
+	Ca             []byte         `protobuf:"bytes,662,opt,name=ca,proto3" json:"ca,omitempty"`                                 // in the notice that follows an applicant's Hello: the CA's certificate
+	Revision       uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
+	Nodes          *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
+	LastOwned      uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
+	Ticket         *Ticket        `protobuf:"bytes,1200,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The rest are only for datagrams. Their replies also have what a connection gets in notices: earliest_ms after a loss,
 	// renew, wants_proofs, slow_node, and credit. A credit that comes by itself has the tag of the last reply.
 	Hello      *Hello `protobuf:"bytes,1201,opt,name=hello,proto3" json:"hello,omitempty"`                               // answers a Ping
@@ -2582,6 +2585,13 @@ func (x *Reply) GetLeased() *Leased {
 		return x.Leased
 	}
 	return nil
+}
+
+func (x *Reply) GetRedialWithinMs() uint32 {
+	if x != nil {
+		return x.RedialWithinMs
+	}
+	return 0
 }
 
 func (x *Reply) GetContacts() *Contacts {
@@ -3522,7 +3532,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xcf\x14\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xfa\x14\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3563,7 +3573,8 @@ const file_client_proto_rawDesc = "" +
 	"\flevel_in_use\x18\x90\x03 \x01(\rR\n" +
 	"levelInUse\x120\n" +
 	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12+\n" +
-	"\x06leased\x18\x98\x11 \x01(\v2\x12.ledgerlock.LeasedR\x06leased\x121\n" +
+	"\x06leased\x18\x98\x11 \x01(\v2\x12.ledgerlock.LeasedR\x06leased\x12)\n" +
+	"\x10redial_within_ms\x18\x99\x11 \x01(\rR\x0eredialWithinMs\x121\n" +
 	"\bcontacts\x18\xc6\x05 \x01(\v2\x14.ledgerlock.ContactsR\bcontacts\x12.\n" +
 	"\x06labels\x18\x88\x0e \x01(\v2\x15.ledgerlock.LabelPageR\x06labels\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +

@@ -831,6 +831,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.LevelInUse = m.LevelInUse
 	r.Followed = m.Followed.CloneVT()
 	r.Leased = m.Leased.CloneVT()
+	r.RedialWithinMs = m.RedialWithinMs
 	r.Contacts = m.Contacts.CloneVT()
 	r.Labels = m.Labels.CloneVT()
 	r.ClusterStatus = m.ClusterStatus.CloneVT()
@@ -2834,6 +2835,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.Leased.EqualVT(that.Leased) {
+		return false
+	}
+	if this.RedialWithinMs != that.RedialWithinMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5419,6 +5423,15 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RedialWithinMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RedialWithinMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Leased != nil {
 		size, err := m.Leased.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7787,6 +7800,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Leased != nil {
 		l = m.Leased.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RedialWithinMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.RedialWithinMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14601,6 +14617,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedialWithinMs", wireType)
+			}
+			m.RedialWithinMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RedialWithinMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -226,6 +226,7 @@ type Watch struct {
 	Lease         uint64 `protobuf:"fixed64,2201,opt,name=lease,proto3" json:"lease,omitempty"` // drawn at random by the client, and never 0
 	Tag           uint64 `protobuf:"fixed64,2202,opt,name=tag,proto3" json:"tag,omitempty"`     // in a Read: names the watch in that lease. The node sends an empty reply with this tag once the head has moved.
 	WouldConnect  bool   `protobuf:"varint,2203,opt,name=would_connect,json=wouldConnect,proto3" json:"would_connect,omitempty"`
+	Place         *Place `protobuf:"bytes,2204,opt,name=place,proto3" json:"place,omitempty"` // with agent: as in a Hello
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +357,13 @@ func (x *Watch) GetWouldConnect() bool {
 		return x.WouldConnect
 	}
 	return false
+}
+
+func (x *Watch) GetPlace() *Place {
+	if x != nil {
+		return x.Place
+	}
+	return nil
 }
 
 // Leased is a node's answer to a stands_for with a lease.
@@ -744,7 +752,7 @@ var File_watch_proto protoreflect.FileDescriptor
 const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"\vwatch.proto\x12\n" +
-	"ledgerlock\"\xe0\x01\n" +
+	"ledgerlock\x1a\x0econtacts.proto\"\xe0\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -767,7 +775,7 @@ const file_watch_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06writer\x18\x04 \x01(\x04R\x06writer\x12\x19\n" +
 	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12\x19\n" +
-	"\adamaged\x18\xe0\b \x01(\bR\adamagedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\x96\x03\n" +
+	"\adamaged\x18\xe0\b \x01(\bR\adamagedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xc0\x03\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
@@ -784,7 +792,8 @@ const file_watch_proto_rawDesc = "" +
 	"takesLease\x12\x15\n" +
 	"\x05lease\x18\x99\x11 \x01(\x06R\x05lease\x12\x11\n" +
 	"\x03tag\x18\x9a\x11 \x01(\x06R\x03tag\x12$\n" +
-	"\rwould_connect\x18\x9b\x11 \x01(\bR\fwouldConnect\"6\n" +
+	"\rwould_connect\x18\x9b\x11 \x01(\bR\fwouldConnect\x12(\n" +
+	"\x05place\x18\x9c\x11 \x01(\v2\x11.ledgerlock.PlaceR\x05place\"6\n" +
 	"\x06Leased\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x06R\x04held\x12\x18\n" +
 	"\aconnect\x18\x02 \x01(\bR\aconnect\"\t\n" +
@@ -828,15 +837,17 @@ var file_watch_proto_goTypes = []any{
 	(*Followed)(nil),        // 6: ledgerlock.Followed
 	(*Listing_Entry)(nil),   // 7: ledgerlock.Listing.Entry
 	(*Follow_Interest)(nil), // 8: ledgerlock.Follow.Interest
+	(*Place)(nil),           // 9: ledgerlock.Place
 }
 var file_watch_proto_depIdxs = []int32{
 	7, // 0: ledgerlock.Listing.entries:type_name -> ledgerlock.Listing.Entry
-	8, // 1: ledgerlock.Follow.add:type_name -> ledgerlock.Follow.Interest
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9, // 1: ledgerlock.Watch.place:type_name -> ledgerlock.Place
+	8, // 2: ledgerlock.Follow.add:type_name -> ledgerlock.Follow.Interest
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_watch_proto_init() }
@@ -844,6 +855,7 @@ func file_watch_proto_init() {
 	if File_watch_proto != nil {
 		return
 	}
+	file_contacts_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

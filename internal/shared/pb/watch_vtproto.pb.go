@@ -128,6 +128,7 @@ func (m *Watch) CloneVT() *Watch {
 	r.Lease = m.Lease
 	r.Tag = m.Tag
 	r.WouldConnect = m.WouldConnect
+	r.Place = m.Place.CloneVT()
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -431,6 +432,9 @@ func (this *Watch) EqualVT(that *Watch) bool {
 		return false
 	}
 	if this.WouldConnect != that.WouldConnect {
+		return false
+	}
+	if !this.Place.EqualVT(that.Place) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -886,6 +890,20 @@ func (m *Watch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Place != nil {
+		size, err := m.Place.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.WouldConnect {
 		i--
@@ -1470,6 +1488,10 @@ func (m *Watch) SizeVT() (n int) {
 	}
 	if m.WouldConnect {
 		n += 4
+	}
+	if m.Place != nil {
+		l = m.Place.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2522,6 +2544,42 @@ func (m *Watch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WouldConnect = bool(v != 0)
+		case 2204:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Place", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Place == nil {
+				m.Place = &Place{}
+			}
+			if err := m.Place.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -105,6 +105,8 @@ type Port interface {
 	Buffer() []byte
 	// Send queues a datagram of up to MaxDatagram bytes. It leaves by the next Flush at the latest.
 	Send(p []byte, to Source)
+	// SendAside sends a datagram at once, or drops it. Any goroutine may call it, even after Close.
+	SendAside(p []byte, to Source)
 	// Flush never waits. It drops what the system has no room for.
 	Flush()
 	// Dropped counts the datagrams that arrived while the port was full. Any goroutine may call it.

@@ -261,6 +261,22 @@ func (p *udpPort) Send(payload []byte, to Source) {
 	}
 }
 
+func (p *udpPort) SendAside(payload []byte, to Source) {
+	var peer unix.RawSockaddrInet6
+	var control controlSpace
+	vector := unix.Iovec{Base: unsafe.SliceData(payload)}
+	vector.SetLen(len(payload))
+	header := unix.Msghdr{Name: (*byte)(unsafe.Pointer(&peer)), Iov: &vector, Control: &control.bytes()[0]}
+	header.SetIovlen(1)
+	header.Namelen = p.writeRemote(&peer, to.Remote)
+	header.SetControllen(p.writeLocal(control.bytes(), to.Local))
+	p.closing.RLock()
+	defer p.closing.RUnlock()
+	if len(p.sockets) > 0 {
+		_, _, _ = unix.RawSyscall(unix.SYS_SENDMSG, uintptr(p.sockets[0]), uintptr(unsafe.Pointer(&header)), 0) // A failure is a loss.
+	}
+}
+
 func (p *udpPort) writeRemote(a *unix.RawSockaddrInet6, remote netip.AddrPort) (size uint32) {
 	host := remote.Addr()
 	if p.ipv6 {

@@ -134,6 +134,7 @@ func (f *fleet) dialer(l *link, tlsOnly bool) ledgerlock.Option {
 	}
 	return func(c *setup.Client) {
 		c.Dial, c.DialUDP, c.OnAnswer = aliased(l.dial), aliased(l.dialUDP), countAnswer
+		c.OnLease = l.noteLeased
 		if tlsOnly {
 			c.DialUDP = nil
 		}

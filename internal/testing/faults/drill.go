@@ -22,6 +22,8 @@ type Drill struct {
 	Entries int
 	// Watching has each appliance watch its object, as an agent does.
 	Watching bool
+	// WatchingBefore has them do so before a step that powers them off too. That slows their start.
+	WatchingBefore bool
 	// Bound is how long a call may take with no fault, and Skew the most by which two clocks differ.
 	Bound, Skew time.Duration
 	// Recovery is how long after the start of a replacement the cluster may take to be healthy.

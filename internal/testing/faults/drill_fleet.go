@@ -24,7 +24,7 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	config.Clients = d.Appliances*part/parts - config.First
 	config.AtOnce = min(fleetAtOnce/parts+1, mostAtOnce)
 	returns := count(d.Steps, actPowerOn) > 0
-	config.Replays, config.Watching = d.retains(), d.Watching && !returns // No watch would outlast the outage, and they slow the start.
+	config.Replays, config.Watching = d.retains(), d.Watching && (d.WatchingBefore || !returns)
 	if err := d.narrowProfile(&config, part); err != nil {
 		return err
 	}

@@ -112,7 +112,7 @@ func (d *Drill) describeReturn(c comeback, shards map[uint32]uint32, all sightin
 	forHeads := all.nodesCPU(from, end)
 	cost(c.Effort, forHeads)
 	if d.Watching {
-		watches := reached("a connection for the watch", func(a arrival) int64 { return a.Watch }, watchBound)
+		watches := reached("a node that holds the watch", func(a arrival) int64 { return a.Watch }, watchBound)
 		end = max(end, from+percentile(watches, 100))
 		cost(c.Watches, all.nodesCPU(from, end)-forHeads)
 		if late := d.Appliances - watches.within(watchBound); late > 0 {

@@ -37,6 +37,9 @@ type link struct {
 	// greeted has the open connections on which a node has answered the handshake, and when it did.
 	greeted map[*conn]int64
 	tries   tries
+	// A node first held a watch by a lease at leasedAt, in the era leasedIn.
+	leasedAt int64
+	leasedIn int
 }
 
 // tries counts the sockets that a link has opened.
@@ -89,10 +92,22 @@ func (l *link) now() linkState {
 	return l.state
 }
 
-// connectedSince returns when a node answered the oldest connection that is still alive.
-func (l *link) connectedSince() (since int64, connected bool) {
+// noteLeased records the first time since the link was last stranded that a node has said that it holds a watch by a lease.
+func (l *link) noteLeased() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.leasedAt == 0 || l.leasedIn != l.state.era {
+		l.leasedAt, l.leasedIn = now(), l.state.era
+	}
+}
+
+// heldSince returns that time, or when a node answered the oldest connection that is still alive, if that is earlier.
+func (l *link) heldSince() (since int64, connected bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.leasedAt != 0 && l.leasedIn == l.state.era {
+		since, connected = l.leasedAt, true
+	}
 	for c, at := range l.greeted {
 		if c.era == l.state.era && (!connected || at < since) {
 			since, connected = at, true

@@ -36,7 +36,7 @@ const (
 	powerOn                  // start them all at once, and wait until each has its head and its verdicts
 	strand                   // cut every link, and leave its connections open at the nodes for good
 	comeBack                 // heal the links, and wait as for powerOn
-	awaitWatches             // wait until each has a live connection
+	awaitWatches             // wait until a node holds the watch of each
 	account                  // only report
 	finish
 	abandon // finish with no audit

@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 )
 
-// watchBound is the time in which every watch must have a connection again.
+// watchBound is the time in which every watch must be held by a node again.
 const watchBound = 3 * time.Minute
 
 // watchersReturn is an outage of every link, on nodes that the fleet's watches fill to nine tenths. The dead connections stay.
@@ -38,7 +38,7 @@ func watchersReturn(r *run) {
 	cost, back := r.measureCost(), now()
 	r.setRate(r.Rate)
 	r.tell(order{Do: awaitWatches})
-	r.noteReturns("time until a watch had a connection", healed, watchBound)
+	r.noteReturns("time until a node held the watch", healed, watchBound)
 	cost("the watches' return", r.Clients)
 	stopAsking()
 	r.latencyOfNew("commits meanwhile", back, now())
@@ -91,10 +91,10 @@ func (f *fleet) awaitEach(what string, patience time.Duration, holds func(*appli
 	return err
 }
 
-// awaitWatches tells when each appliance got the live connection that it has. It fails the fleet if one gets none.
+// awaitWatches tells when each appliance got the lease or the live connection that holds its watch. It fails the fleet if one gets none.
 func (f *fleet) awaitWatches(patience time.Duration, note func(a *appliance, since int64)) {
-	f.fail(f.awaitEach("a connection for their watch", patience, func(a *appliance) bool {
-		since, connected := a.process.Load().link.connectedSince()
+	f.fail(f.awaitEach("a node that holds their watch", patience, func(a *appliance) bool {
+		since, connected := a.process.Load().link.heldSince()
 		if connected {
 			note(a, since)
 		}

@@ -105,6 +105,9 @@ func (f *fleetRig) startAgentAt(place *pb.Place, i int, reportName string, fate 
 			case string(value.Contents) != "new":
 				tell(fleet.Outcome{Status: fleet.Applied})
 			default:
+				if fate == rollouts.Fails { // A run stops at a failure, and counts only the successes that have come before that.
+					host.Sleep(ctx, p, 2*moment)
+				}
 				meet(fate, tell, cutOff, func() { host.Sleep(ctx, p, time.Second) })
 			}
 		}

@@ -502,6 +502,7 @@ func TestAFleetsWatchesReturnInTurnAndMissNothingMeanwhile(t *testing.T) {
 	for _, w := range watches {
 		must.Equal(t, c.eventually(func() bool { return strings.HasSuffix(w.story(), "v1 v2") }), true)
 	}
+	each(c.nodes, func(s *server) { s.SpareHandshakes = 100 })
 	c.RunFor(fleet * time.Second)
 	must.Equal(t, connected(), fleet)
 	c.fill(3, 3)
@@ -593,6 +594,7 @@ func TestWatchesWhoseConnectionsHaveDiedSilentlyReturnInTurn(t *testing.T) {
 	for _, w := range watches {
 		must.Equal(t, w.story(), "v1")
 	}
+	each(c.nodes, func(s *server) { s.SpareHandshakes = 100 })
 	c.RunFor(2 * fleet * time.Second)
 	must.Equal(t, len(dialed), fleet)
 }

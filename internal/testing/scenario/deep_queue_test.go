@@ -1,11 +1,9 @@
 package scenario
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -58,35 +56,4 @@ func TestTheFirstProbesPongCountsBehindADeepQueue(t *testing.T) {
 		return read.done
 	}), true)
 	must.Equal(t, sockets, 3) // A process may have thousands of clients.
-}
-
-func TestWatchersWaitIfTheNetworkHasFilledSinceTheyGotTheirTimes(t *testing.T) {
-	const fleet = 20
-	c := newCluster(t)
-	each(c.nodes, func(s *server) { s.SpareHandshakes = 1 })
-	var watchers []*ticketed
-	for range fleet {
-		k := c.newUnticketed("a")
-		get(k.client, k.head)
-		watchers = append(watchers, k)
-	}
-	c.RunFor(time.Minute)
-	for _, k := range watchers {
-		k.watch(ledgerlock.Head{})
-	}
-	connected := func() int {
-		return len(slices.DeleteFunc(slices.Clone(watchers), func(k *ticketed) bool { return k.connections() == 0 }))
-	}
-	c.RunFor(time.Second)
-	before := connected()
-	for _, k := range watchers {
-		k.Delay = 150 * time.Millisecond // That is too short for a probe.
-	}
-	c.RunFor(30 * time.Second)
-	must.Equal(t, connected(), before)
-	for _, k := range watchers {
-		k.Delay = 0
-	}
-	c.RunFor(30 * time.Second)
-	must.Equal(t, connected(), fleet)
 }

@@ -316,7 +316,18 @@ func (p *port) Flush() {
 	node, queued := p.listener.process, p.queued
 	p.queued = nil
 	p.work(len(queued), node.Machine.AnswerTime)
-	for _, d := range queued {
+	p.answer(queued...)
+}
+
+func (p *port) SendAside(payload []byte, to transport.Source) {
+	if !p.closed {
+		p.answer(&Datagram{Node: p.listener.process, Answer: true, Source: to.Remote, Payload: slices.Clone(payload)})
+	}
+}
+
+func (p *port) answer(datagrams ...*Datagram) {
+	node := p.listener.process
+	for _, d := range datagrams {
 		if node.dead { // A fault may strike between two of them.
 			return
 		}

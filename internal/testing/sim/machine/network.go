@@ -98,7 +98,7 @@ func (l *listener) ClientSlots() int { return cmp.Or(l.process.Machine.ClientSlo
 
 func (l *listener) Room() transport.Room {
 	l.clients = slices.DeleteFunc(l.clients, func(p *Pipe) bool { return p.closed })
-	return transport.Room{Left: l.ClientSlots() - len(l.clients), TurnedAway: l.turnedAway}
+	return transport.Room{Left: l.ClientSlots() - l.process.Machine.TakenSlots - len(l.clients), TurnedAway: l.turnedAway}
 }
 
 func (l *listener) SpareHandshakes() int { return cmp.Or(l.process.Machine.SpareHandshakes, 20) }

@@ -26,6 +26,8 @@ type Machine struct {
 	SpareHandshakes int
 	// ClientSlots bounds the clients that its listeners take, unless it is 0.
 	ClientSlots int
+	// TakenSlots are those of clients that are not simulated.
+	TakenSlots int
 	// Delay is added to all that it sends. Loss is the share of its packets, sent or received, that are lost.
 	Delay time.Duration
 	Loss  float64
