@@ -247,3 +247,26 @@ the history breaks promises:
 
 The question: with [leases](watches-by-lease.md), do twelve nodes on twelve hosts carry 900,000 watches, and bring 99% of the heads and verdicts back within 20 s? Does the lost site's return then stall anybody?
 One machine holds a ninetieth of that fleet behind a model of the tunnels. It takes the same 73 machines.
+
+Each figure is one run, at 2,000 commits/s. The first two had release 0.6's policy of tries, and shared their machines, of which three live hosts lost 20 to 34% of their time.
+
+| | The first run | The second, with watches before the outage too |
+|---|---|---|
+| **Time for 99% of the heads and verdicts** | **22.9 s** | **17.2 to 19.9 s,** in each of the 360 processes |
+| The limit | 5.7 s: a host has 112,500 appliances, each needs 5.1 packets, and it passes 100,000 a second | The same |
+| Programs ran: half, 90%, the last | 1.1, 3.7, 14.9 s | |
+| Pending verdicts | 7.6, 18.7, 27.2 s | |
+| Heads, with every verdict | 8.6, 20.1, 35.2 s | 6, 15, 22 s, in two processes |
+| Watches that a node held | 8.3, 18.7, 31.1 s | The same |
+| For each appliance: answers, datagrams sent, handshakes | 3.9, 7.3, 0.08 | 3.5, 6.3, 0.07 |
+| The live hosts in the first 10 s: nodes and anchors | 37 to 49% | 32 to 49%, on four hosts |
+| Sending: the kernel and the tunnel | 14 to 28% | 14 to 27% |
+| Waiting for the disk; idle; stolen | 1 to 3%; 13 to 26%; 2 to 34% | 1 to 3%; 18 to 37%; 2 to 35% |
+| A host's packets a second | 63,000 to 152,000 | 52,000 to 153,000 |
+| The largest node | 3.0 GiB, which **misses** its budget | 2.4 GiB |
+| `status` | **Missed:** it once got no answer, and else took up to 5.5 s | |
+| The site's return: p99, in the worst second, and the slowest call | 87, 262 and 521 ms | |
+| The check | The audit read all 1,599,178 versions, and every watch showed its last commit. | None: we added [an emergency rotation](handshakes-after-an-emergency.md), which the cluster did not get over. |
+
+In the first run 63% of the last 1% were in one shard of twelve. The two fleet machines that we read had no idle time in those 10 s.
+An appliance needs 2.2 answers. We take the rest for the reads with which watches joined their leases again, after their clients had followed a leader or given up after 5 s.

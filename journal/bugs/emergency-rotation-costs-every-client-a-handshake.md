@@ -11,7 +11,9 @@ Independent testing saw the same after `node remove --folder-destroyed`, which a
 **Cause.** An emergency rotation drops the ticket key, since its thief could act as any client. So each client's next call waits for a handshake. A fleet over TLS keeps its connections, and pays nothing.
 One server core [completes about 600 handshakes a second](../starved-fleets.md#the-causes).
 
-**Why it is open.** Spreading the handshakes out would only make the calls wait longer, and no call may use the old ticket meanwhile. A fix needs a cheaper proof of a client's own key than a handshake.
+With 900,000 clients, those that had no call to make dialed too, within 28 s, and the cluster did not recover. They now [wait for a time that the cluster states](../handshakes-after-an-emergency.md).
+
+**Why it is open.** Spreading the callers' handshakes out would only make the calls wait longer, and no call may use the old ticket meanwhile. A fix needs a cheaper proof of a client's own key than a handshake.
 A removal [no longer drops the key](planned-removal-drops-tickets.md) if the admin confirms from the start that the folder is destroyed.
 
 **Test.** `scenario.TestAnEmergencyRotationLeavesNoCallWaitingForAHandshake` is expected to fail. It imposes the queue of handshakes, and shows only the emergency.
