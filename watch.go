@@ -99,6 +99,8 @@ var errEnough = errors.New("the caller wants no more")
 // outage is an error that a watch outlasts.
 type outage struct{ error }
 
+var errUnchanged error = outage{errors.New("the node ended the watch, though nothing has changed")}
+
 type watch struct {
 	call
 	contents, newest bool
@@ -136,7 +138,7 @@ func (w *watch) run(ctx context.Context) error {
 		if err == nil {
 			err = w.connect(ctx, lostAt)
 		}
-		reached := err == nil
+		reached := err == nil || errors.Is(err, errUnchanged) // A late copy of a nudge has that effect.
 		if reached {
 			w.reportContact()
 		}
@@ -178,14 +180,17 @@ func (w *watch) reportContact() {
 // so a node holds each watch by datagram until it has room and time for that. Heard is when the watch was last in touch.
 func (w *watch) followByLease(ctx context.Context, heard *time.Duration) error {
 	for w.watcher.IsLeased(w.at == w.head) {
-		w.failures = 0
 		w.reportContact()
 		var err error
-		if w.at == w.head && w.watcher.Await(ctx, contactTimeout) == link.Moved {
+		switch {
+		case w.at.Version < w.head.Version:
+		case w.at != w.head: // This finds out that the chain lacks the watch's head.
+			err = w.readOn(ctx)
+		case w.watcher.Await(ctx, contactTimeout) == link.Moved:
 			w.head = Head{Version: w.at.Version + 1}
 			err = w.readPage(ctx, w.read)
-		} else if w.at.Version == w.head.Version && w.at != w.head {
-			err = w.readOn(ctx)
+		default:
+			w.failures = 0
 		}
 		for w.at.Version < w.head.Version && (err == nil || errors.Is(err, errLate)) {
 			err = w.readOn(ctx)
@@ -372,7 +377,7 @@ func (w *watch) readPage(ctx context.Context, by reader) error {
 	case err != nil:
 		return err
 	case p.head.Version <= w.at.Version:
-		return outage{errors.New("the node ended the watch, though nothing has changed")}
+		return errUnchanged
 	}
 	return w.pass(ctx, p)
 }

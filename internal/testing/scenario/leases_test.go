@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -305,4 +306,23 @@ func TestAfterAnEmergencyOnlyCallersDialAtOnce(t *testing.T) {
 	for _, w := range watches {
 		must.Equal(t, strings.Contains(w.story(), "v3"), true)
 	}
+}
+
+func TestALateCopyOfANudgeIsNoTrouble(t *testing.T) {
+	c := newCluster(t)
+	l := c.newLeased()
+	l.hearsWithin(moment)
+	var nudge []byte
+	l.onDatagram(func(d *machine.Datagram) {
+		if isNudge(d) {
+			nudge = slices.Clone(d.Payload)
+		}
+	})
+	l.hearsWithin(moment)
+	for range 2 {
+		l.process.Flows()[0].Inject(slices.Clone(nudge))
+		c.RunFor(time.Second)
+	}
+	l.hearsWithin(moment)
+	must.Equal(t, strings.Join(strings.Fields(l.watching.story()), " "), "v3 v4 v5")
 }
