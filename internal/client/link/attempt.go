@@ -2,7 +2,9 @@ package link
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -20,8 +22,9 @@ type attempt struct {
 	round        int           // This is the search's count of dials when it started.
 	reachBy      time.Duration // The next round gives it up after that, unless it has reached a machine.
 	reached      bool
-	alone        bool // Its round has no other dial.
-	besideProbes bool // It began on a dark path.
+	price        float64 // It has cost so many tries.
+	alone        bool    // Its round has no other dial.
+	besideProbes bool    // It began on a dark path.
 	// queuedUntil is when the node's next sign of life is overdue. It is 0 before the first.
 	queuedUntil time.Duration
 
@@ -33,10 +36,15 @@ func (s *search) dial(address string, at time.Duration) *attempt {
 		at += s.timing.stagger(!s.hasWaited)
 	}
 	a := &attempt{
-		address: address, startAt: at, timeout: s.timing.dial(s.dials), besideProbes: s.besideProbes,
+		address: address, startAt: at, timeout: s.timing.dial(s.dials), besideProbes: s.besideProbes, price: 1,
 		round: s.dials, reachBy: at + max(s.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook),
 	}
-	s.pace.dialed(min(at, s.roundAt))
+	if s.besideProbes { // The second is the first long one.
+		if a.reachBy = at + max(s.timing.reach(0, s.tries.dials > 0), 2*s.refusalTook); isLongDial(s.tries.dials) {
+			a.reachBy = at + a.timeout
+		}
+	}
+	s.tries.dialed(min(at, s.roundAt))
 	s.attempts, s.actions.start = append(s.attempts, a), append(s.actions.start, a)
 	return a
 }
@@ -58,15 +66,18 @@ func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 	if !slices.Contains(s.attempts, a) {
 		return false
 	}
-	if s.speculates() {
-		s.budget.spend(now)
-	}
 	s.nextDial = now + s.timing.handshake(!s.hasWaited)
 	a.reached = true
-	alone := s.inOutage() || s.pace.binds()
+	alone := s.isSparing(now)
 	s.abandon(func(other *attempt) bool { return !other.reached && (alone || other.round != a.round) })
 	s.reachedIn = s.dials
 	return true
+}
+
+// shakesHands pays for a dial's handshake, once.
+func (s *search) shakesHands(now time.Duration, a *attempt) {
+	s.tries.spend(handshakePrice-a.price, now)
+	a.price = handshakePrice
 }
 
 // holdBack says that a dial which has reached a machine will start its handshake only at some time. No other starts meanwhile.
@@ -91,13 +102,38 @@ func (a *attempt) timeInQueue(now time.Duration) time.Duration {
 func (s *search) ended(now time.Duration, a *attempt, err error) (wanted bool, refused error) {
 	wanted = slices.Contains(s.attempts, a)
 	s.abandon(func(other *attempt) bool { return other == a })
+	if err == nil {
+		s.shakesHands(now, a)
+	}
 	if !wanted || err == nil {
 		return wanted, nil
 	}
-	if took := now - a.startAt; !a.reached && took < a.timeout {
+	took := now - a.startAt
+	if !a.reached && took < a.timeout {
 		s.refusalTook = took
 	}
+	if errors.Is(err, syscall.ENETUNREACH) {
+		s.tries.dialUnrouted(now)
+	} else if took < a.timeout {
+		s.tries.dialRefused(a.address, a.price, now)
+	}
 	return true, s.failed(now, a.address, (a.reached || a.round == s.dials) && s.handshakes() == 0, err)
+}
+
+// giveUp ends the dials beside probes that have not reached a machine in their time, and returns when the next one's is up.
+// TCP would repeat their packets unasked.
+func (s *search) giveUp(now time.Duration) (next time.Duration) {
+	next = now + never
+	s.abandon(func(a *attempt) bool {
+		if !a.besideProbes || a.reached || a.queuedUntil != 0 {
+			return false
+		}
+		if now < a.reachBy {
+			next = min(next, a.reachBy)
+		}
+		return now >= a.reachBy
+	})
+	return next
 }
 
 // thinLongDials makes room for another round of long dials, so that longer time-outs leave no more dials open.

@@ -79,13 +79,16 @@ var ErrCheckKeys = errors.New("the keys may have been retired")
 // the ticket's key, so no node takes such a commit by datagram. Over TLS it would be closed, so the call ends with ErrCheckKeys instead.
 func (w *Call) SealedOnAGuess() { w.guessed = true }
 
+// doubtsFor is how long a call by datagram may have waited, and still end with ErrCheckKeys.
+const doubtsFor = 4 * time.Second
+
 // doubtsGuess reports whether a call that is about to go over TLS must end so. One that has waited goes on, as on a connection.
 func (p *Pool) doubtsGuess(w *Call, now time.Duration) bool {
 	if !w.guessed || w.tries > 0 || p.closed {
 		return false
 	}
 	neverSent := w.tag == 0
-	return neverSent || p.grams.path.refusedAtOnce && now-w.sentAt < maxResend
+	return neverSent || p.grams.path.refusedAtOnce && now-w.sentAt < doubtsFor
 }
 
 // CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have

@@ -32,19 +32,19 @@ type renewalTerms struct{ offered, asked bool }
 // takeNews takes a reply from the client's own node. The list of nodes in it has been learned already.
 func (p *Pool) takeNews(f *flow, reply *pb.Reply, now time.Duration) {
 	n := &p.grams.news
-	if hello := reply.Hello; hello != nil {
+	if reply.NodesStamp == 0 {
+		return
+	}
+	if hello := reply.Hello; hello.GetNodes() != nil {
 		if n.stamp != reply.NodesStamp {
 			p.keepTicket()
 		}
 		n.stamp, n.renews, n.isBehind = reply.NodesStamp, hello.Renews, false
 		return
 	}
-	if reply.NodesStamp == 0 {
-		return
-	}
 	n.isBehind = reply.NodesStamp != n.stamp
-	if n.isBehind && now >= n.probeAt {
-		n.probeAt = now + time.Second
+	if n.isBehind && now >= n.probeAt && f.tag == 0 && reply.Status == pb.Reply_OK {
+		n.probeAt = now + p.tries.gap()
 		p.probe(f, now)
 	}
 }

@@ -57,6 +57,7 @@ type Pool struct {
 	lastTag   uint64
 	homeKey   string // This stands for the profile's addresses.
 	timing    timing
+	tries     tries
 	search    search
 	routes    routes
 	mover     mover
@@ -79,7 +80,7 @@ type Pool struct {
 // It passes the signing certificates that it receives to the verifier.
 func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
 	p := &Pool{rt: rt, network: network, verifier: verifier, disowned: new(Disowned)}
-	p.search = search{timing: &p.timing, asked: true} // It has no memory to ask.
+	p.search = search{timing: &p.timing, tries: &p.tries, asked: true} // It has no memory to ask.
 	p.setAddresses(addresses)
 	return p
 }

@@ -1,11 +1,9 @@
 package link
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -19,6 +17,7 @@ import (
 // They leave actions, which the pool takes and carries out (dial.go).
 type search struct {
 	timing *timing
+	tries  *tries
 
 	stable            []string     // These are the profile's addresses, in this client's own order.
 	learned           []string     // Nodes have named these. They may be out of this client's reach.
@@ -32,12 +31,9 @@ type search struct {
 	triedHome         bool
 	hasWaited         bool // Some dial has taken until the next round. One that is refused at once does not count.
 
-	silent bool // The client still has a connection, whose node may only be busy.
-	budget dialBudget
-
-	pace         pace // The probes of a dark path share this.
-	besideProbes bool // The path is dark.
-	rota         rota // This takes over from next and nextLearned, once the pace binds.
+	besideProbes bool // The path is dark, and calls are probing it.
+	yielded      bool // The last turn has gone to a probe of an unproven path.
+	rota         rota // This takes over from next and nextLearned in an outage.
 	roundAt      time.Duration
 
 	attempts []*attempt // These dials are under way.
@@ -50,7 +46,6 @@ type search struct {
 	refusalTook       time.Duration // The last dial that failed before its time-out took this long, as after a slow name lookup.
 	failure           error         // This is the latest.
 	refused           error         // This is the latest that would only be repeated.
-	tried             []string      // These addresses have failed.
 	refusers          []string      // These stable addresses have failed in that way.
 
 	// These count since a node last served it.
@@ -75,6 +70,8 @@ const (
 	longSearch = time.Second
 	// stuckFor outlasts the longest pause between moves.
 	stuckFor = 20 * time.Second
+	// If datagrams did not pass before an outage, they are probed once in so many rounds.
+	roundsPerProbe = 8
 )
 
 // stuck is an object whose shard a node can't reach, although it serves others. A cut between two nodes does that.
@@ -98,29 +95,24 @@ func shuffled(addresses []string) []string {
 
 // due is when the next round may start. A node with a queue of handshakes puts that off, since the others have queues too.
 func (s *search) due() time.Duration {
-	due := max(s.nextDial, s.pace.dialAt(s.besideProbes))
+	due := max(s.nextDial, s.tries.dialAt(s.besideProbes))
 	for _, a := range s.attempts {
 		due = max(due, a.queuedUntil)
-	}
-	if s.speculates() {
-		due = max(due, s.budget.allowsAt())
 	}
 	return due
 }
 
-// yieldsToProbe reports whether the turn that is due goes to a probe of an unproven path, and if so counts that try.
-// The first such turn follows a round that has brought no connection. The free tries are left to the dials.
-func (s *search) yieldsToProbe(now time.Duration) bool {
-	if s.dials%roundsPerProbe != 1 || s.pace.probes > 0 {
-		return false
-	}
-	s.pace.excuse()
-	s.pace.probed(now)
-	return true
+// yieldsToProbe reports whether a probe of an unproven path goes before the round that is due, which pays for both.
+// The first such probe follows a round that has brought no connection.
+func (s *search) yieldsToProbe() bool {
+	s.yielded = s.dials%roundsPerProbe == 1 && !s.yielded
+	return s.yielded
 }
 
-// speculates reports whether another handshake may turn out to be needless.
-func (s *search) speculates() bool { return s.silent || s.handshakes() > 0 }
+// isSparing reports whether a round has only one dial, since the bucket has little left.
+func (s *search) isSparing(now time.Duration) bool {
+	return s.inOutage() || s.dials > 1 && (s.besideProbes || now < s.tries.allowsAt(s.tries.dialsDebt()-1))
+}
 
 // startRound dials the next stable address, and perhaps a learned one. The first round of a search passes over the address
 // to avoid if there is another stable one, and over the address to skip in any case.
@@ -142,7 +134,7 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 		return
 	}
 	address := s.stable[s.next%len(s.stable)]
-	if s.inOutage() || s.pace.binds() {
+	if s.isSparing(now) {
 		if s.recall(); !isLongDial(s.dials) {
 			address = s.rota.next(s.stable, s.learned, skip)
 		} else if len(s.learned) > 0 && host.Random()%3 == 0 {
@@ -196,15 +188,6 @@ func (s *search) wokeLate(now, late time.Duration) bool {
 // failed takes the failure of a dial, or of its greeting. It brings the next round forward, if that was waiting for this dial.
 // Once every address has failed, and a stable one for good, it returns the reason, which ends the calls that wait.
 func (s *search) failed(now time.Duration, address string, awaited bool, err error) (refused error) {
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		s.pace.restarting = true
-	} else if errors.Is(err, syscall.ENETUNREACH) {
-		s.pace.dialUnrouted(now)
-	}
-	if !slices.Contains(s.tried, address) {
-		s.tried = append(s.tried, address)
-		s.pace.excuse()
-	}
 	if !slices.Contains(s.stable, address) {
 		if address == s.home && s.dials == 1 {
 			s.nextDial = 0
@@ -240,7 +223,7 @@ func (s *search) triedLearned() bool {
 // succeeded says that a node has greeted the client.
 func (s *search) succeeded() {
 	s.dials, s.reachedIn, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, 0, nil, nil
-	s.refusalTook, s.refusers, s.tried = 0, nil, nil
+	s.refusalTook, s.refusers = 0, nil
 }
 
 // movesOn reports whether the client may leave a node that can't serve, and if so counts that. The fault may as well be the shard's,

@@ -23,7 +23,7 @@ type script struct {
 
 // newScript returns a search on a LAN that dials the addresses in this order.
 func newScript(addresses ...string) *script {
-	return &script{search: search{timing: &timing{roundTrip: time.Millisecond}, stable: addresses, next: -1, asked: true}}
+	return &script{search: search{timing: &timing{roundTrip: time.Millisecond}, tries: new(tries), stable: addresses, next: -1, asked: true}}
 }
 
 // round waits for the next round, and returns the dials that it starts.
@@ -31,6 +31,13 @@ func (s *script) round() []*attempt {
 	s.now = max(s.now, s.due())
 	s.startRound(s.now, s.dials == 0, "")
 	return s.takeActions().start
+}
+
+// shakeHands has the next round's dial begin its handshake.
+func (s *script) shakeHands() {
+	a := s.round()[0]
+	s.reached(s.now, a)
+	s.shakesHands(s.now, a)
 }
 
 func addressesOf(attempts []*attempt) string {
@@ -77,33 +84,24 @@ func TestCertificateEndsTheCallsOnlyOnceEveryAddressHasFailed(t *testing.T) {
 // The pause between dials bounds the time that a client takes to notice a heal. Their number is what a fleet costs its network.
 func TestLongOutageKeepsDialsFrequentAndFew(t *testing.T) {
 	for _, refusal := range []error{nil, syscall.ECONNREFUSED} {
-		s, early := newScript("a", "b", "c"), 0
+		s, late := newScript("a", "b", "c"), 0
 		s.avoid, s.learned = "b", []string{"d", "e"}
-		for s.now < 10*time.Minute {
-			before, limit := s.now, 3100*time.Millisecond
+		for s.now < time.Hour {
+			before := s.now
 			started := s.round()
-			switch {
-			case before >= allowanceFor:
-			case refusal != nil && early < briskTries:
-				limit = max(1150*time.Millisecond, before/restartShare+50*time.Millisecond)
-			case before < 2*time.Minute:
-				limit = 1500 * time.Millisecond
-			default:
-				limit = 25 * time.Second
-			}
-			if s.now-before > limit || s.now > 10*time.Second && len(s.attempts) > 4 {
+			if s.now-before > 1500*time.Millisecond && s.now > 10*time.Second || s.now > 10*time.Second && len(s.attempts) > 4 {
 				t.Fatalf("at %v, %d dials are open, and the last two were %v apart", s.now, len(s.attempts), s.now-before)
 			}
 			for _, a := range started {
-				if s.now < allowanceFor {
-					early++
+				if s.now > time.Minute {
+					late++
 				}
 				if refusal != nil {
 					_, _ = s.ended(s.now, a, refusal)
 				}
 			}
 		}
-		must.Equal(t, early <= maxTries, true)
+		must.Equal(t, late < 59*60*3/4, true)
 	}
 }
 
@@ -128,20 +126,18 @@ func TestHealLetsOneDialThroughAndWaitsForItsQueue(t *testing.T) {
 func TestHandshakesBesideOneThatWaitsKeepToTheBudget(t *testing.T) {
 	s := newScript("a", "b", "c")
 	for s.now < 20*time.Second {
-		s.reached(s.now, s.round()[0])
+		s.shakeHands()
 	}
 	must.Equal(t, s.handshakes() <= 7, true)
 }
 
 func TestHandshakesBesideASilentConnectionKeepToTheBudget(t *testing.T) {
 	s, handshakes := newScript("a", "b", "c"), 0
-	for s.silent = true; s.now < time.Minute; handshakes++ {
-		s.reached(s.now, s.round()[0])
+	for ; s.now < time.Minute; handshakes++ {
+		s.shakeHands()
 		s.stop() // The old node has answered after all.
 	}
 	must.Equal(t, handshakes <= 16, true)
-	s.silent = false
-	must.Equal(t, s.due()-s.now < 2*time.Second, true) // A client with no connection needs no budget.
 }
 
 // A fleet that starts at once makes each other's handshakes wait, and a second dial from each would only add to that.

@@ -73,6 +73,8 @@ type savedTicket struct {
 	Address       string
 	Direct        bool
 	RoundTrip     time.Duration
+	Allowance     allowance
+	Unheard       int // So many processes in a row have ended without an answer.
 	Renews        bool
 	NodesStamp    uint32
 	// Nodes is the pb.NodeList that went with that stamp. The state directory's own is not synced, and so may be older.
@@ -100,16 +102,16 @@ type ticketing struct {
 	checkInAt  time.Duration
 	checkIns   int // So many in a row have failed.
 	checkingIn bool
+	lostNode   bool // Its connection has failed since the last one.
 
 	keepers     int           // So many callers want a connection to stay open.
 	neededUntil time.Duration // A call has needed one lately.
 	soughtAt    time.Duration // The last search that no call waited for began then, unless this is 0.
-	slot        slot
 }
 
 // UseDatagrams lets small calls go without a connection. The store may be nil. It comes before the first call.
 func (p *Pool) UseDatagrams(credentials *pki.Credentials, store TicketStore) {
-	p.grams = &datagrams{ticketing: ticketing{credentials: credentials, store: store}, path: path{timing: &p.timing, pace: &p.search.pace}}
+	p.grams = &datagrams{ticketing: ticketing{credentials: credentials, store: store}, path: path{timing: &p.timing, tries: &p.tries}}
 }
 
 // date is the time by which requests are dated. Unlike Pool.Now it may be a guess, which a node corrects.
@@ -184,8 +186,9 @@ func (p *Pool) loadTicket() {
 				g.address = home
 			}
 		}
-		g.lostParts = min(s.LostParts, datagram.MaxParts)
-		if s.Proven {
+		g.lostParts, g.unheard = min(s.LostParts, datagram.MaxParts), s.Unheard
+		p.tries.hear(uint32(s.Allowance.Gap.Milliseconds()), uint32(s.Allowance.Depth), now)
+		if s.Proven && s.Unheard < maxUnheard {
 			g.path.stage, p.timing.roundTrip = working, s.RoundTrip
 		}
 	}
@@ -210,7 +213,7 @@ func (p *Pool) saveTicket() {
 			if list := p.search.list; list != nil {
 				s.Nodes, _ = list.MarshalVT() // The message has no field that can fail to encode.
 			}
-			s.LostParts = g.lostParts
+			s.LostParts, s.Allowance, s.Unheard = g.lostParts, p.tries.stated, g.unheard
 			binding = p.binding(t.holder, t.disowned)
 			data, _ = json.Marshal(s) //nolint:gosec // The store encrypts it.
 		}
@@ -282,7 +285,7 @@ func (p *Pool) askForTicket(now time.Duration) time.Duration {
 		}
 	}
 	switch {
-	case c == nil && p.usesDatagrams() && now >= g.askAt && g.path.mayResend():
+	case c == nil && p.usesDatagrams() && now >= g.askAt && g.path.isClear():
 		g.askAt = now + askEvery
 		p.needConnection(now)
 	case c == nil || g.asking == c:
@@ -297,7 +300,7 @@ func (p *Pool) askForTicket(now time.Duration) time.Duration {
 // noteConnection sees each new main connection. It is asked for a ticket at once, unless a node has said to wait.
 func (p *Pool) noteConnection() {
 	if g := p.grams; g != nil {
-		if g.slot = (slot{}); !g.toldToWait {
+		if !g.toldToWait {
 			g.askAt = 0
 		}
 		p.askForTicket(p.rt.Elapsed())
@@ -325,6 +328,7 @@ func (p *Pool) takeTicket(c *conn, reply *pb.Reply) {
 	}
 	t.disowned, g.ticket, g.renewAt, g.news.renews = disowned, t, t.saved.RenewAt, c.renews
 	g.setDate(reply.Ticket.TimeMs, now)
+	p.tries.hear(reply.GapMs, reply.Depth, now)
 	p.keepTicket()
 	switch g.path.stage {
 	case unproven:
@@ -369,7 +373,7 @@ func (p *Pool) provePath(now time.Duration) time.Duration {
 // Datagrams may pass again while TCP does not.
 func (p *Pool) probeInTurn() bool {
 	g, now := p.grams, p.rt.Elapsed()
-	if g == nil || g.ticket == nil || g.path.stage != unproven || !p.isSought() || !p.search.yieldsToProbe(now) {
+	if g == nil || g.ticket == nil || g.path.stage != unproven || !p.isSought() || !p.search.yieldsToProbe() {
 		return false
 	}
 	g.closeFlows()
@@ -401,7 +405,7 @@ func (p *Pool) closeProbe(now time.Duration) time.Duration {
 	if f == nil {
 		return never
 	}
-	if left := f.probedAt + g.path.pongWait(now) + probeLasts - now; left > 0 {
+	if left := f.probedAt + g.path.pongWait() + probeLasts - now; left > 0 {
 		return left
 	}
 	if f.tag != 0 && g.path.unanswered > 0 && now-f.probedAt < lateProbeLasts {
@@ -460,6 +464,14 @@ func (p *Pool) letGo(why error) {
 	p.search.home, p.search.triedHome, p.search.avoid = "", false, ""
 }
 
+// checkInSoon is for a client whose connection has failed. Its node may be the first of several to go.
+func (p *Pool) checkInSoon(why error) {
+	if g := p.grams; p.usesDatagrams() && g.keepers == 0 && !errors.Is(why, errIdle) && !errors.Is(why, errGoneCold) {
+		g.checkInAt, g.lostNode = p.rt.Elapsed()+host.Jitter(firstRedial), true
+		p.wakeTender()
+	}
+}
+
 // checkIn has a client that has heard nothing for long ping a node.
 func (p *Pool) checkIn(now time.Duration) time.Duration {
 	g := p.grams
@@ -473,13 +485,13 @@ func (p *Pool) checkIn(now time.Duration) time.Duration {
 	if every = min(every, outOfTouch); p.main != nil || p.lease.flow != nil { // Each brings the news, and has its own tests.
 		heardAt = now
 	}
-	if now >= g.checkInAt && now < heardAt+every/2 {
+	if now >= g.checkInAt && now < heardAt+every/2 && !g.lostNode {
 		g.checkInAt = heardAt + host.Jitter(every)
 	}
 	if now < g.checkInAt {
 		return g.checkInAt - now
 	}
-	g.checkingIn = true
+	g.checkingIn, g.lostNode = true, false
 	holder, limit := g.ticket.holder, p.timing.dial(0)
 	p.rt.Go(func() {
 		if p.renewer != nil {

@@ -42,7 +42,7 @@ func TestRecordedCapacityIsSteady(t *testing.T) {
 		nodes    int
 		want     *pb.Capacity
 	}{
-		"a small fleet":                    {nil, 4000, all, 3, nil},
+		"a small fleet":                    {nil, 200, all, 3, nil},
 		"a small fleet on a thin network":  {nil, 1000, narrow, 3, limited},
 		"a fleet that needs several cores": {nil, 60000, all, 3, &pb.Capacity{Clients: 60000, Cores: 12}},
 		"a few names go":                   {large, 118000, all, 3, nil},
@@ -65,9 +65,11 @@ func TestGapAndDepthFollowTheCapacity(t *testing.T) {
 		want     pb.Tries
 	}{
 		{nil, pb.Tries{GapMs: 1400, Depth: pb.FullDepth}},
-		{&pb.Capacity{Clients: 60000, Cores: 12}, pb.Tries{GapMs: 1400, Depth: pb.FullDepth}},
-		{&pb.Capacity{Clients: 72000, Cores: 12}, pb.Tries{GapMs: 1700, Depth: pb.FullDepth}},
-		{&pb.Capacity{Clients: 73000, Cores: 12}, pb.Tries{GapMs: 1700, Depth: pb.FullDepth - 1}},
+		{&pb.Capacity{Clients: 200, Cores: 1}, pb.Tries{GapMs: 1400, Depth: pb.FullDepth}},
+		{&pb.Capacity{Clients: 60000, Cores: 12}, pb.Tries{GapMs: 1400, Depth: 1}},
+		{&pb.Capacity{Clients: 60000, Cores: 12, PacketsPerSecond: 1e6}, pb.Tries{GapMs: 1400, Depth: pb.FullDepth}},
+		{&pb.Capacity{Clients: 72000, Cores: 12, PacketsPerSecond: 1e6}, pb.Tries{GapMs: 1700, Depth: pb.FullDepth}},
+		{&pb.Capacity{Clients: 73000, Cores: 12, PacketsPerSecond: 1e6}, pb.Tries{GapMs: 1700, Depth: pb.FullDepth - 1}},
 		{&pb.Capacity{Clients: 119000, Cores: 12}, pb.Tries{GapMs: 2800, Depth: 1}},
 		{&pb.Capacity{Clients: 120000, Cores: 12}, pb.Tries{GapMs: 2800}},
 		{&pb.Capacity{Clients: 12000, Cores: 1}, pb.Tries{GapMs: 3400}},

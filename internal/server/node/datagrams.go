@@ -48,6 +48,9 @@ func (h *handler) greetByDatagram(from *access.Sender, c *call.Call) {
 	if reply.Status == pb.Reply_OK {
 		reply.Hello = h.greeting(&from.Who)
 		reply.Hello.WireFormat, reply.Hello.Level = pb.WireFormat, pb.Level
+		if len(c.Request.GetPing().About) > 0 && !c.Request.GetPing().WantsPadding { // The pong of a small probe must be small too.
+			reply.Hello.Nodes = nil
+		}
 		if h.time.KnowsTime() {
 			reply.Hello.TimeMs = h.Clock.Now().UnixMilli()
 		}
@@ -92,7 +95,7 @@ func (h *handler) stampReply(c *call.Call) {
 		reply.RedialWithinMs = uint32(h.stamp.redialWithin.Milliseconds())
 	}
 	switch hello := reply.Hello; {
-	case hello != nil: // A client keeps a pong's stamp, so that must be no newer than its greeting.
+	case hello != nil && hello.Nodes != nil: // A client keeps a pong's stamp, so that must be no newer than its greeting.
 		reply.NodesStamp = greetingStamp(session.ListStamp(hello.Nodes), hello.Renews, hello.Renew)
 	case from != nil:
 		renews, outdated := h.issuer.Advise(from)

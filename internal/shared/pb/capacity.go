@@ -15,6 +15,10 @@ const (
 	// Every client has the full depth while one try from each takes the cluster no longer than fullDepthRound.
 	// None has any depth from noDepthRound on. These are 6,000 and 10,000 clients for each core.
 	fullDepthRound, noDepthRound = 6000 * time.Second / triesPerCore, 10000 * time.Second / triesPerCore
+	// Nothing shows a narrow network until a crowd fills it, and each of a crowd's clients that has the full depth then takes
+	// about three times the packets. So unless a network's rate is stated, a fleet of more than smallFleet has one quick try,
+	// which is enough to leave a dead node within a second. See journal/one-bucket.md.
+	smallFleet = 200
 	// gapStep keeps a small change of the fleet from changing the gap.
 	gapStep = 100 * time.Millisecond
 	// maxGap keeps a mistaken setting from making clients wait for hours.
@@ -40,6 +44,9 @@ func (c *Capacity) Tries() Tries {
 		tries.Depth = FullDepth
 	case round < noDepthRound:
 		tries.Depth = FullDepth - 1 - uint32((FullDepth-1)*(round-fullDepthRound)/(noDepthRound-fullDepthRound))
+	}
+	if c.GetPacketsPerSecond() == 0 && c.GetClients() > smallFleet {
+		tries.Depth = min(tries.Depth, 1)
 	}
 	return tries
 }

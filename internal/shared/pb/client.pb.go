@@ -2305,6 +2305,8 @@ type Reply struct {
 	ManySilences bool `protobuf:"varint,1209,opt,name=many_silences,json=manySilences,proto3" json:"many_silences,omitempty"`
 	// In a pong: those of the ping's about that the node has whole, and has yet to answer.
 	Serving []uint64 `protobuf:"fixed64,1213,rep,packed,name=serving,proto3" json:"serving,omitempty"`
+	// How long the request was in the node's machine, so that the client can tell the network's queues from the node's.
+	HeldMs uint32 `protobuf:"varint,1216,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
 	// As in Hello. They also come with a ticket.
 	GapMs         uint32 `protobuf:"varint,1214,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	Depth         uint32 `protobuf:"varint,1215,opt,name=depth,proto3" json:"depth,omitempty"`
@@ -2781,6 +2783,13 @@ func (x *Reply) GetServing() []uint64 {
 		return x.Serving
 	}
 	return nil
+}
+
+func (x *Reply) GetHeldMs() uint32 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
 }
 
 func (x *Reply) GetGapMs() uint32 {
@@ -3532,7 +3541,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xfa\x14\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\x94\x15\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3607,7 +3616,8 @@ const file_client_proto_rawDesc = "" +
 	"needs_size\x18\xb7\t \x01(\rR\tneedsSize\x12\x1c\n" +
 	"\tunder_way\x18\xb8\t \x01(\bR\bunderWay\x12$\n" +
 	"\rmany_silences\x18\xb9\t \x01(\bR\fmanySilences\x12\x19\n" +
-	"\aserving\x18\xbd\t \x03(\x06R\aserving\x12\x16\n" +
+	"\aserving\x18\xbd\t \x03(\x06R\aserving\x12\x18\n" +
+	"\aheld_ms\x18\xc0\t \x01(\rR\x06heldMs\x12\x16\n" +
 	"\x06gap_ms\x18\xbe\t \x01(\rR\x05gapMs\x12\x15\n" +
 	"\x05depth\x18\xbf\t \x01(\rR\x05depth\"\xac\x01\n" +
 	"\x06Status\x12\x06\n" +

@@ -856,6 +856,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.NeedsSize = m.NeedsSize
 	r.UnderWay = m.UnderWay
 	r.ManySilences = m.ManySilences
+	r.HeldMs = m.HeldMs
 	r.GapMs = m.GapMs
 	r.Depth = m.Depth
 	if rhs := m.Proofs; rhs != nil {
@@ -2829,6 +2830,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Depth != that.Depth {
+		return false
+	}
+	if this.HeldMs != that.HeldMs {
 		return false
 	}
 	if !this.Labels.EqualVT(that.Labels) {
@@ -5458,6 +5462,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.HeldMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldMs))
+		i--
+		dAtA[i] = 0x4c
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Depth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
 		i--
@@ -7792,6 +7803,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Depth != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Depth))
+	}
+	if m.HeldMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldMs))
 	}
 	if m.Labels != nil {
 		l = m.Labels.SizeVT()
@@ -14541,6 +14555,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Depth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1216:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldMs", wireType)
+			}
+			m.HeldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -340,12 +340,14 @@ func TestACallerInDoubtSoonNoticesAHeal(t *testing.T) {
 	}
 }
 
-func TestAClientThatIsCutOffKeepsToItsAllowanceHoweverOftenItCalls(t *testing.T) {
+func TestAClientThatIsCutOffMakesOneSmallTryInEachGapHoweverOftenItCalls(t *testing.T) {
 	c := newCluster(t)
 	k := c.newTicketed()
+	u := k.restartOnUplink()
 	c.Part(k.Machine, c.a.Machine, c.b.Machine, c.c.Machine)
-	sent := 0
-	c.OnDatagram = func(d *machine.Datagram) { sent++ }
+	u.losesSYNs = true
+	sent, largest := 0, 0
+	c.OnDatagram = func(d *machine.Datagram) { sent, largest = sent+1, max(largest, len(d.Payload)) }
 	k.process.Go(func() {
 		for {
 			ctx, cancel := k.process.WithTimeout(time.Second)
@@ -353,9 +355,12 @@ func TestAClientThatIsCutOffKeepsToItsAllowanceHoweverOftenItCalls(t *testing.T)
 			cancel()
 		}
 	})
-	c.RunFor(5 * time.Minute)
-	if sent < 60 || sent > 90 { // The rest are dials.
-		t.Fatalf("it sent %d datagrams", sent)
+	c.RunFor(time.Minute)
+	must.Equal(t, sent+u.dials <= 60, true)
+	sent, largest, u.dials = 0, 0, 0
+	c.RunFor(10 * time.Minute)
+	if tries := sent + u.dials; tries < 400 || tries > 450 || u.dials > tries/8 || largest+packetHeaders >= 300 {
+		t.Fatalf("it made %d dials, and sent %d datagrams of up to %d bytes", u.dials, sent, largest)
 	}
 }
 

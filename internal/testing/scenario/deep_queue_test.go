@@ -4,29 +4,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-func TestACrowdBacksOffAsTheNetworksQueueGrows(t *testing.T) {
-	const crowd, shallow, deep = 100, time.Second, 12 * time.Second
-	c := newCluster(t)
-	var others []*ticketed
-	for range crowd {
-		other := c.newUnticketed("a")
-		get(other.client, other.head)
-		others = append(others, other)
-	}
+func TestAClientOfALargeFleetBacksOffAsTheNetworksQueueGrows(t *testing.T) {
+	const shallow, deep = 2 * time.Second, 12 * time.Second
+	c := newCluster(t, withCapacity(&pb.Capacity{Clients: 60_000, Cores: 12}))
 	k := c.newTicketed("a")
 	u := k.restartOnUplink()
-	for _, other := range others {
-		other.Delay = shallow
-		other.readHead()
-	}
-	c.RunFor(shallow / 2)
 	k.Delay = shallow
-	k.readHead()
-	c.RunFor(2 * shallow)
+	must.Get(k.readHead().wait())
 
 	sent := 0
 	c.OnDatagram = func(d *machine.Datagram) {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,6 +28,7 @@ type uplink struct {
 	losesSYNs  bool // A dial repeats its SYN after waits that double, as in RFC 6298.
 	dials      int
 	handshakes int
+	sends      func(packets int) // This is told of a dial's packets before its handshake, if it is set.
 }
 
 func (u *uplink) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
@@ -43,6 +45,11 @@ func (u *uplink) Dial(ctx context.Context, address string, role pki.Role, timeou
 			return nil, syscall.ETIMEDOUT
 		}
 		timeout -= wait
+	}
+	if u.sends != nil { // The machine that is dialed repeats its answer each second, and each answer gets one in turn.
+		u.sends(1)
+		host.Sleep(context.Background(), u.Process, u.Machine.Delay)
+		u.sends(2 + 2*min(bits.Len(uint(2*u.Machine.Delay/time.Second+1))-1, 5))
 	}
 	if !host.Sleep(ctx, u.Process, u.Machine.Delay) || !link.Reached(ctx) {
 		return nil, context.Canceled
@@ -179,8 +186,7 @@ func TestACallerSoonNoticesThatItsMachineHasARouteAgain(t *testing.T) {
 	}
 }
 
-// The simulator's TCP repeats a SYN each second.
-func TestADialSpansTheLongGapsOfAnOutage(t *testing.T) {
+func TestAReaderSoonNoticesTheEndOfALongCut(t *testing.T) {
 	c := newCluster(t)
 	k := c.newTicketed()
 	for _, cut := range []time.Duration{160 * time.Second, 190 * time.Second, 233 * time.Second, 277 * time.Second} {
@@ -188,7 +194,7 @@ func TestADialSpansTheLongGapsOfAnOutage(t *testing.T) {
 		read := k.readHead()
 		c.RunFor(cut)
 		heal()
-		if !c.RunUntil(time.Second+2*moment, func() bool { return read.done }) {
+		if !c.RunUntil(1500*time.Millisecond+moment, func() bool { return read.done }) {
 			t.Fatalf("after a cut of %v there is no answer yet", cut)
 		}
 		c.RunFor(time.Minute)
@@ -225,7 +231,7 @@ func TestAClientThatHasGoneOverToTLSFindsUDPAgainOnceTCPIsCut(t *testing.T) {
 	}
 }
 
-func TestAClientWithoutUDPThatIsCutOffKeepsToItsAllowance(t *testing.T) {
+func TestAClientWithoutUDPThatIsCutOffMakesOneTryInEachGap(t *testing.T) {
 	c := newCluster(t)
 	k := c.newTicketed()
 	u := k.restartOnUplink()
@@ -238,7 +244,7 @@ func TestAClientWithoutUDPThatIsCutOffKeepsToItsAllowance(t *testing.T) {
 	c.OnDatagram = func(*machine.Datagram) { probes++ }
 	k.readHead()
 	c.RunFor(5 * time.Minute)
-	if probes /= 2; probes > 13 || probes+u.dials > 100 { // A probe has the two datagrams of the commit that was lost.
+	if probes /= 2; probes > 1+u.dials/8 || u.dials > 230 { // A probe has the two datagrams of the commit that was lost.
 		t.Fatalf("it made %d probes and %d dials", probes, u.dials)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -140,7 +139,7 @@ func TestACallerInDoubtSoonNoticesTheEndOfALongCut(t *testing.T) {
 		return worst
 	}
 	must.Equal(t, tookOver(afterHeal, worstWait(20*time.Second, 47*time.Second)), nil)
-	known.Issue(t, "long-cut-heals-slowly", tookOver(afterHeal, worstWait(135*time.Second, 160*time.Second, 190*time.Second, 230*time.Second, 290*time.Second)))
+	must.Equal(t, tookOver(afterHeal, worstWait(135*time.Second, 160*time.Second, 190*time.Second, 230*time.Second, 290*time.Second, 17*time.Minute)), nil)
 }
 
 func TestAnEarlierStallDoesNotDelayTheVerdictsAfterACut(t *testing.T) {
@@ -158,7 +157,7 @@ func TestAnEarlierStallDoesNotDelayTheVerdictsAfterACut(t *testing.T) {
 		return c.timeUntil(func() bool { return *waiting == 0 })
 	}
 	must.Equal(t, tookOver(afterHeal, lastVerdictAfter(0)), nil)
-	known.Issue(t, "stall-before-a-cut-delays-the-heal", tookOver(afterHeal, lastVerdictAfter(2500*time.Millisecond)))
+	must.Equal(t, tookOver(afterHeal, lastVerdictAfter(2500*time.Millisecond)), nil)
 }
 
 // keepWritingOwn starts a loop of writes of 3 KB, at most one in each period. Each one notes its end and its length.
@@ -193,7 +192,7 @@ func TestASharedLineRecoversFromAShortCut(t *testing.T) {
 		return slowest
 	}
 	must.Equal(t, tookOver(period, slowestWrite(newRoomyCluster(t).overTLS())), nil)
-	known.Issue(t, "probes-fill-a-thin-line", tookOver(period, slowestWrite(newRoomyCluster(t))))
+	must.Equal(t, tookOver(period, slowestWrite(newRoomyCluster(t))), nil)
 }
 
 // The line carries three such writes in 5 s, and each may take 30 s.
@@ -215,14 +214,15 @@ func TestAThinLineLeavesNoWriteInDoubt(t *testing.T) {
 		return first
 	}
 	must.Equal(t, failure(newRoomyCluster(t).overTLS()), nil)
-	known.Issue(t, "probes-fill-a-thin-line", failure(newRoomyCluster(t)))
+	must.Equal(t, failure(newRoomyCluster(t)), nil)
 }
 
 // The crowd's writes need 5 s of its line. 99% must have their verdicts within 20 s.
 func TestACrowdGetsThroughANarrowNetwork(t *testing.T) {
 	const crowd, bound = 300, 20 * time.Second
-	c := newRoomyCluster(t)
+	c := newCountingCluster(t)
 	fleet := c.newIdleFleet(crowd)
+	c.RunFor(checkIn) // The first have heard of the fleet's size by then.
 	needed := 0
 	c.OnDatagram = func(d *machine.Datagram) {
 		if !d.Answer {
@@ -240,7 +240,7 @@ func TestACrowdGetsThroughANarrowNetwork(t *testing.T) {
 	if !c.RunUntil(bound, func() bool { return *waiting <= crowd/100 }) {
 		broken = fmt.Errorf("%d of %d have no verdict after %v", *waiting, crowd, bound)
 	}
-	known.Issue(t, "crowd-keeps-network-full", broken)
+	must.Equal(t, broken, nil)
 }
 
 // Each run is a new process with the same state directory, as a command is.
@@ -263,7 +263,21 @@ func TestShortRunsLeaveUDPOnceItIsBlocked(t *testing.T) {
 	for i := 1; i < runs && broken != nil; i++ {
 		broken = run()
 	}
-	known.Issue(t, "short-timeout-never-leaves-blocked-udp", broken)
+	must.Equal(t, broken, nil)
 }
 
 func failureOf[T any](_ T, err error) error { return err }
+
+func TestACallThatItsNodeIsServingIsNotSentAgain(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed("a")
+	each([]*server{c.b, c.c}, func(s *server) { c.After(moment*5, s.process.Pause()) })
+	large := 0
+	c.OnDatagram = func(d *machine.Datagram) {
+		if !d.Answer && len(d.Payload) > 1000 {
+			large++
+		}
+	}
+	must.Equal(t, k.commitNext() > 4*moment, true) // That is long enough for a probe.
+	must.Equal(t, large, 1)
+}
