@@ -33,7 +33,7 @@ Checkpoints had nothing to do with it.
 | Count only the time that threads run | Not built. It misses a tunnel's work and other programs, as the rule's journal shows. |
 | Count only the machine's idle time | Not built. Work that gives way to the node would keep its rounds long. |
 | Rounds that don't begin together | At 165,000/s and 4 ms: p50 14 and p99 41, 40. At 2 ms: 25, and 48, 178. No better. |
-| **Waits count only as far as the node's processors were busy** | Chosen. At 130,000/s the round stays at 3 ms. |
+| **Waits count only as far as the node's processors were busy** | Chosen. At 130,000/s the round stayed at 2 to 3 ms, on two VMs. |
 
 ## Where the time goes
 
@@ -61,10 +61,11 @@ This is 0.6's path with the first fixes of 0.7, by `perf` at 160,000/s, where a 
 | The rule above | At 130,000/s, p50 8.2 ms with a round of 3 ms, against 12.2 with 5 and 16.5 with 7. It spends about one more core, of three that were idle. | Kept |
 | Event loops keep a round of 1 to 3 ms. They had divided it by the threads, and dropped it as too short. | At 130,000/s and 3 ms: 9.2 cores against 9.5, and p50 11.5 against 13.1 | Kept |
 | A client's advice on renewal is kept with its pass | 3.3% of the profile | Kept |
-| An account lies in its book's own cache line | 1.9% of the profile before. We have no like profile of afterwards, and in a first second opening one still took 1.2%. | Kept |
+| An account lies in its book's own cache line | Opening one fell from 1.1% of the profile to 0.8, and closing it from 0.8% to under what we listed. | Kept |
 | A port reads only the sockets that its poll has named | None that we could measure with four sockets. With Linux's default `rmem_max` a port has 16. | Kept |
 | No spare threads for nodes that share a host | See below | Kept |
 | Two loops for three cores, in place of three | See below | Kept |
+| `PREFETCHW`, in assembly, for the next call, its frame and its logged form | Nothing: 10.1 cores with and without, in seven turns each at 170,000/s | In the patch |
 
 At 180,000/s, with rounds of 3 ms and ten load processes:
 
@@ -93,3 +94,18 @@ These are runs of 9 s at 175,000/s, with three loops. The figures are those of t
 | **5** | 14.9, 2.6 | 11 / 26 to 37 | 14 to 15 | 26 to 55 |
 
 So the benchmarks now advise five. That gain is the method's, and the comparison below gives it to 0.6 and Valkey too.
+
+## Where the time goes now
+
+These are single runs of the trial build with all changes and five load processes, on a VM whose host took 10 to 48 core-seconds from each. Phases are means, in ms.
+
+| Offered | Cores | The caller's p50; p99 | Until its entry is proposed | Until that is applied | Until the reply | The same for the slowest 2% |
+|---|--:|--:|--:|--:|--:|--:|
+| 130,000/s, seconds 6 to 15 | 9.0 | 7.3; 12 to 32 | 2.1 | 3.0 | 0.5 | 5.2, 6.6 and 2.3 |
+| 170,000/s, seconds 11 to 20 | 9.9 | 14; 23 to 49 | 4.7 | 6.3 | 1.6 | 15, 12 and 9 |
+| 185,000/s, seconds 11 to 15 | 10.4 | 21; 30 to 91 | 7.5 | 8.1 | 3.6 | 36, 15 and 18 |
+
+The median at 130,000/s was 7.3, 7.4 and 7.2 ms in the three thirds of its run. At 170,000/s for 60 s, each ten seconds had a round of 3.5 to 5 ms, and 11.5 to 13.3 ms inside the node. So no slower mode follows.
+That run's p99 was still 202 ms, since four of its seconds had 182 to 373 ms. The nodes' own p99 was 50 and 85 ms in those parts of the run, so we suppose that the load collected its garbage.
+
+In the profile at 160,000/s, the loops fell from 52.4% to 50.8%, and Go's scheduler from 4.8% to 2.5%. The search of the register is gone.
