@@ -109,3 +109,16 @@ The median at 130,000/s was 7.3, 7.4 and 7.2 ms in the three thirds of its run. 
 That run's p99 was still 202 ms, since four of its seconds had 182 to 373 ms. The nodes' own p99 was 50 and 85 ms in those parts of the run, so we suppose that the load collected its garbage.
 
 In the profile at 160,000/s, the loops fell from 52.4% to 50.8%, and Go's scheduler from 4.8% to 2.5%. The search of the register is gone.
+
+## What stands in the way
+
+Valkey held 120,000/s with a p99 of 34 ms, and missed 130,000/s with 67 ms, with five load processes and with ten. So 1.5 times its rate is 180,000/s, and twice is 240,000.
+
+1. **Processor time.** A commit takes 58 to 61 µs near the peak, and the tail passes 50 ms at about 10.2 of 12 cores. So 180,000/s needs 55 µs, and 240,000/s needs 42.
+   Sending replies, the logs' pages, and hashing and encrypting take 17 µs between them, which no layout changes. Of the rest, no step that we could drop has 1 µs.
+   We did not build one core that keeps a call from its socket to its shard, or visits that outlast their calls. Prefetching what passes between cores gained nothing, and all of a visit's opening and closing is 2.3 µs.
+2. **A burst's first second.** The rounds take a second or two to grow, the heaps are new, and each client is looked up once. At 185,000/s that left a queue of 300 ms, which took 6 s to clear.
+3. **The load.** At 130,000/s the callers' p99 was 12 to 19 ms in about half of the seconds, and 25 to 33 in the others, while it stayed at 13 to 15 inside the nodes.
+   That is about how often a load process rewrites the log of intents that its 12,000 clients share. We did not prove that this is the cause.
+
+With two loops, saturation may be a few percent lower, as [it was before](socket-to-log.md#what-each-change-gains). We did not compare that. Nor did we run the new rule on separate machines.
