@@ -24,18 +24,22 @@ func (s *stage) notify(notice *pb.Reply) {
 	s.sleep(10 * time.Millisecond)
 }
 
-// clientBehindQueue returns a client whose node has named a queue of 200 ms.
-func (s *stage) clientBehindQueue() *Client {
+// rationedClient returns a client whose node has left it with no credit for some errands, for 2 s.
+func (s *stage) rationedClient(forReads ...bool) *Client {
 	c := s.client()
 	s.put(c, "a")
-	s.notify(&pb.Reply{QueueMs: 200})
+	for _, reads := range forReads {
+		s.notify(&pb.Reply{Credit: &pb.Credit{ForReads: reads, LapseMs: 2000, Number: 1}})
+	}
 	s.calls()
 	return c
 }
 
-func TestImpatientWriteIsHeldBackBeforeItsIntent(t *testing.T) {
+const ofWrites, ofReads = false, true
+
+func TestAWriteIsHeldBackBeforeItsIntent(t *testing.T) {
 	play(t, func(s *stage) {
-		c := s.clientBehindQueue()
+		c := s.rationedClient(ofWrites)
 		if _, err := c.Put(s.deadlineIn(time.Second), object, nil); err == nil || !strings.Contains(err.Error(), "overloaded") {
 			s.Errorf("got %v", err)
 		}
@@ -45,31 +49,37 @@ func TestImpatientWriteIsHeldBackBeforeItsIntent(t *testing.T) {
 	})
 }
 
-func TestGateHoldsBackNeitherPatientWritesNorResolvesNorReads(t *testing.T) {
-	for _, call := range []func(*stage, *Client){
-		func(s *stage, c *Client) { s.expect(Committed)(c.Put(s.ctx, object, nil)) },
-		func(s *stage, c *Client) { s.expect(Committed)(c.Put(s.deadlineIn(2*time.Second), object, nil)) },
-		func(s *stage, c *Client) {
-			id, _ := c.NewID(s.ctx)
-			s.expect(Closed)(c.Resolve(s.deadlineIn(300*time.Millisecond), object, id))
-		},
-		func(s *stage, c *Client) {
-			_, err := c.Head(s.deadlineIn(time.Second), object)
-			s.equal("the read's error", err, nil)
-		},
+func TestOnlyNewWorkOfTheRationedKindIsHeldBack(t *testing.T) {
+	put := func(s *stage, c *Client) { s.expect(Committed)(c.Put(s.ctx, object, nil)) }
+	head := func(s *stage, c *Client) {
+		_, err := c.Head(s.ctx, object)
+		s.equal("the read's error", err, nil)
+	}
+	resolve := func(s *stage, c *Client) {
+		id, _ := c.NewID(s.ctx)
+		s.expect(Closed)(c.Resolve(s.deadlineIn(300*time.Millisecond), object, id))
+	}
+	for _, test := range []struct {
+		rationed []bool
+		call     func(*stage, *Client)
+		held     bool
+	}{
+		{[]bool{ofWrites}, put, true}, {[]bool{ofWrites}, head, false},
+		{[]bool{ofReads}, put, false}, {[]bool{ofReads}, head, true},
+		{[]bool{ofWrites, ofReads}, resolve, false},
 	} {
 		play(t, func(s *stage) {
-			c := s.clientBehindQueue()
+			c := s.rationedClient(test.rationed...)
 			began := s.Now()
-			call(s, c)
-			s.equal("it was prompt", s.Now()-began < 200*time.Millisecond, true)
+			test.call(s, c)
+			s.equal("it was prompt", s.Now()-began < 200*time.Millisecond, !test.held)
 		})
 	}
 }
 
-func TestHeldWriteGoesOnWhenTheQueueOrTheConnectionEnds(t *testing.T) {
+func TestHeldWriteGoesOnWithItsCreditOrWhenTheConnectionEnds(t *testing.T) {
 	for _, end := range []func(*stage){
-		func(s *stage) { s.notify(&pb.Reply{QueueEnded: true}) },
+		func(s *stage) { s.notify(&pb.Reply{Credit: &pb.Credit{Calls: 1, LapseMs: 2000, Number: 2}}) },
 		func(s *stage) {
 			for _, c := range s.conns {
 				c.Close()
@@ -77,7 +87,7 @@ func TestHeldWriteGoesOnWhenTheQueueOrTheConnectionEnds(t *testing.T) {
 		},
 	} {
 		play(t, func(s *stage) {
-			c := s.clientBehindQueue()
+			c := s.rationedClient(ofWrites)
 			s.app.Go(func() {
 				s.sleep(300 * time.Millisecond)
 				s.equal("requests so far", len(s.calls()), 0)
@@ -88,11 +98,25 @@ func TestHeldWriteGoesOnWhenTheQueueOrTheConnectionEnds(t *testing.T) {
 	}
 }
 
-func TestNodeThatFailsBehindAClosedGateIsLeft(t *testing.T) {
+func TestAWriteThatSendsNoCommitGivesItsCreditBack(t *testing.T) {
 	play(t, func(s *stage) {
-		c := s.clientBehindQueue()
+		c := s.rationedClient(ofWrites)
+		s.script = func(_ string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			reply := decide()
+			reply.Credit = &pb.Credit{LapseMs: 2000}
+			return reply
+		}
+		s.notify(&pb.Reply{Credit: &pb.Credit{Calls: 1, LapseMs: 2000, Number: 2}})
+		_, _ = c.Update(s.ctx, object, []byte("nothing"), func(Value) ([]byte, error) { return nil, context.Canceled })
+		s.expect(Committed)(c.Put(s.deadlineIn(time.Second), object, nil))
+	})
+}
+
+func TestANodeThatFailsWhileItRationsIsLeft(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.rationedClient(ofWrites)
 		s.nodes[s.connected()[0]].Pause()
-		for range 6 {
+		for range 4 {
 			if v, _ := c.Put(s.deadlineIn(time.Second), object, nil); v.Outcome == Committed {
 				return
 			}

@@ -65,9 +65,9 @@ func (c *Client) GetSince(ctx context.Context, object string, head Head, content
 }
 
 // These are the steps of a Head or a Get. They run on the state machine of a write (op.go), under the same driver,
-// so a blocking call and a Pipeline share them. A read has no ID and saves nothing. Once the state directory is read, it takes these:
+// so a blocking call and a Pipeline share them. A read has no ID and saves nothing. Once it has its credit, it takes these:
 //
-//	startRead, readAnswered, concludeRead
+//	refreshForRead, startRead, readAnswered, concludeRead
 
 // reading is what a read has beside the fields of a write.
 type reading struct {
@@ -106,6 +106,13 @@ func (c *Client) newGet(ctx context.Context, object string, version Version) *op
 	read := &w.reading.read
 	read.From, read.Limit, read.Contents, read.TakesCompressed = uint64(version), 1, true, !c.plainReads
 	return w
+}
+
+func (w *op) refreshForRead(credited result) action {
+	if credited.err != nil {
+		return w.endRead(credited)
+	}
+	return action{do: doRefresh, then: (*op).startRead}
 }
 
 func (w *op) startRead(refreshed result) action {

@@ -290,7 +290,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [old-rollout-commits-after-its-abort](bugs/old-rollout-commits-after-its-abort.md): During an upgrade, an ID committed after its abort had exited 0.
 - [old-run-of-fast-id-overwrites-hotfix](bugs/old-run-of-fast-id-overwrites-hotfix.md): A rollout that an earlier release began with an ID from a fast clock could overwrite a hotfix.
 - [operator-is-told-committed](bugs/operator-is-told-committed.md): An operator was told that a rollout had committed where its ID had other contents.
-- [overload-misses-callers-without-deadline](bugs/overload-misses-callers-without-deadline.md) (open): An overload does not hold back callers that give up without stating a deadline.
+- [overload-misses-callers-without-deadline](bugs/overload-misses-callers-without-deadline.md): An overload does not hold back callers that give up without stating a deadline.
 - [piped-commit-passes-reconcile](bugs/piped-commit-passes-reconcile.md): A `commit` that still read its input passed `reconcile`.
 - [planner-cannot-abort-lost-plan](bugs/planner-cannot-abort-lost-plan.md): The state directory that made a lost plan can't abort it.
 - [rate-ignored-in-waves](bugs/rate-ignored-in-waves.md): `--rate` was not kept in waves.
@@ -409,7 +409,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [long-cut-heals-slowly](bugs/long-cut-heals-slowly.md) (open): After a cut of over 125 s, callers in doubt wait up to 8 s for their verdicts.
 - [lossy-link-is-taken-for-a-full-network](bugs/lossy-link-is-taken-for-a-full-network.md): A client on a lossy link takes that for a full network.
 - [lost-parts-cause-no-fallback](bugs/lost-parts-cause-no-fallback.md): A path that passes probes and drops parts keeps its client on datagrams.
-- [many-updates-collapse](bugs/many-updates-collapse.md) (open): Many `Update`s of one client on one object fall to a few commits a second.
+- [many-updates-collapse](bugs/many-updates-collapse.md): Many `Update`s of one client on one object fall to a few commits a second.
 - [move-strands-idle-clients](bugs/move-strands-idle-clients.md): Moving the nodes one at a time strands a running client that is idle.
 - [overdue-write-probes-without-a-ticket](bugs/overdue-write-probes-without-a-ticket.md): An overdue write at the gate crashed a client whose ticket had gone.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
@@ -783,13 +783,14 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/frontend`
 
-- [busy-client-overload-serves-nobody](bugs/busy-client-overload-serves-nobody.md) (open): An overload from a few busy clients serves under 1% in time.
+- [busy-client-overload-serves-nobody](bugs/busy-client-overload-serves-nobody.md): An overload from a few busy clients serves under 1% in time.
 - [given-up-reads-are-still-served](bugs/given-up-reads-are-still-served.md): Nodes go on serving reads that their callers have given up.
 - [kept-ciphertext-blocks-its-retry](bugs/kept-ciphertext-blocks-its-retry.md): A kept ciphertext took the credit that its own retry needed.
 - [overload-by-datagram-is-not-counted](bugs/overload-by-datagram-is-not-counted.md): `LedgerlockOverloaded` missed an overload whose clients use datagrams.
-- [overload-loses-useful-work](bugs/overload-loses-useful-work.md) (open): An overload takes a fifth to a half of a fleet's commits, and leaves thousands in doubt.
+- [overload-loses-useful-work](bugs/overload-loses-useful-work.md): An overload takes a fifth to a half of a fleet's commits, and leaves thousands in doubt.
+- [overload-onset-leaves-writes-in-doubt](bugs/overload-onset-leaves-writes-in-doubt.md) (open): A sudden overload leaves some writes of its first second in doubt.
 - [pushes-pile-up](bugs/pushes-pile-up.md): A loop's queue of pushes had no bound.
-- [read-overload-stops-commits](bugs/read-overload-stops-commits.md) (open): Twice the peak of reads serves a fifth of the peak, and stops nine commits in ten.
+- [read-overload-stops-commits](bugs/read-overload-stops-commits.md): Twice the peak of reads serves a fifth of the peak, and stops nine commits in ten.
 - [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
 - [starved-nodes-get-new-handshakes](bugs/starved-nodes-get-new-handshakes.md) (open): Clients of starved nodes add handshakes to an overload.
 - [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md) (open): On starved nodes, an overload leaves some callers in doubt for over 30 s.

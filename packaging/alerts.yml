@@ -214,7 +214,7 @@ groups:
         annotations:
           summary: "{{ $labels.anchor }} is much slower than the others of its set. Cause: {{ $labels.cause }}."
       - alert: LedgerlockOverloaded
-        # Clients that use datagrams are seldom refused. They are told to hold back, or their calls are dropped.
+        # Clients are seldom refused, on either transport. They are told to hold back, or their calls are dropped.
         expr: >-
           sum by (cluster_id) (
             rate(ledgerlock_failures_total{status="busy"}[2m])

@@ -1,6 +1,6 @@
 # An overload from a few busy clients serves under 1% in time
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The connections are paused for credit, so requests wait in their sockets. A loop knows the age of such bytes only when a poll is full, which takes 256 ready connections. So each request seems fresh, and no gate closes.
 
-**To try.** Date every request by its `sent_ms`, and let replies be a connection's credits. A prototype served 3,200 to 8,100 a second.
+**Fix.** Every request is dated by its `sent_ms`, and a connection's replies carry its [credits](../credits.md). An admin's flood is rationed too. If the client's own line is the limit, it holds new writes back by itself, and sends the newest of those that are queued first.
 
-**Test.** `scenario.TestAnOverloadFromABusyClientKeepsItsUsefulWork` is expected to fail. It asks for 90% of a rate that the cluster has just served, with under 0.1% of the commits unknown. Its peak is that of the links between the nodes.
+**Test.** `scenario.TestAnOverloadFromABusyClientKeepsItsUsefulWork`. Without the fix, 3,449 of its 4,800 calls ended as unknown.
+
+**Cost.** A request with no deadline has six more bytes.

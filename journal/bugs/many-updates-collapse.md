@@ -1,6 +1,6 @@
 # Many `Update`s of one client on one object fall to a few commits a second
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -17,8 +17,8 @@ The client then backs off under a new tag. By reading, it drops the answer that 
 
 ## Fix
 
-None yet. The leader could drop a copy of a call that it holds, but it can't tell that the two have the same way back. Or the client could keep waiting for its other copies after `BUSY`, which changes how it behaves in every overload. That belongs with a redesign of its pacing.
+A call that takes turns ignores `BUSY` while another of its copies is unanswered, since that one may have its place. It is still sent again at doubling intervals.
 
 ## Test
 
-`scenario.TestManyUpdatesOfOneClientKeepTheirObjectBusy` is expected to fail.
+`scenario.TestManyUpdatesOfOneClientKeepTheirObjectBusy`

@@ -1,6 +1,6 @@
 # An overload takes a fifth to a half of a fleet's commits, and leaves thousands in doubt
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A useful commit costs the nodes 2.2 to 3.6 calls, against 1.5 at the peak. `callBack` opens 16 gates a millisecond whatever the node can serve, and each frees all of a client's writes. Each call that waits 200 ms brings a probe, and each late commit a `Resolve`.
 
-**To try.** Give one credit for one call, only while the node has room, and send no probes. A prototype served 84 to 100% of the peak, and left 1 to 49 calls unknown.
+**Fix.** [Credits](../credits.md): a client begins one call for each, and the node gives them out only as it has room. [The first second](overload-onset-leaves-writes-in-doubt.md) can still leave some in doubt.
 
-**Test.** `scenario.TestAnOverloadFromAFleetKeepsItsUsefulWork` is expected to fail. It asks for 90% of a rate that the cluster has just served, with under 0.1% of the commits unknown. Its nodes take time only for clients' datagrams.
+**Test.** `scenario.TestAnOverloadFromAFleetKeepsItsUsefulWork` and `TestAnOverloadFromAFleetOverTLSKeepsItsUsefulWork`. Without the fix, the first left 1,130 of 6,000 calls unknown.
+
+**Cost.** While a node rations, about one commit in four takes one more packet.

@@ -1,6 +1,6 @@
 # An overload does not hold back callers that give up without stating a deadline
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,13 +16,12 @@ The gate and the nodes go by the time that a call says it has. Until it is cance
 
 ## Fix
 
-None has been built. A client could go by how soon its last calls were cancelled, but that is a guess, and would hold back the patient callers that share it. Holding back every call without a deadline would starve those behind any that have a long one.
-Give the context a deadline. The command, the gateway and today's TypeScript client state theirs.
+Every new call now waits for a [credit](../credits.md), with a deadline or without. None is starved, since credits go to clients in turn, and no call is held for over 10 s while its client begins no other.
 
 ## Test
 
-`scenario.TestAnOverloadLeavesNoWriterInDoubtThatCancelsWithoutADeadline` is expected to fail.
+`scenario.TestAnOverloadLeavesNoWriterInDoubtThatCancelsWithoutADeadline`
 
 ## Cost
 
-None.
+In an overload, such a call waits in its client, and not in the node.

@@ -1,6 +1,6 @@
 # Twice the peak of reads serves a fifth of the peak, and stops nine commits in ten
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `endsDoubt` counts every read. So reads pass no gate, may use all of their time in a line, and get three places in four. Their queue keeps the gates of the writes closed.
 
-**To try.** Let every new call but `Resolve` and `Lookup` wait for a credit, which a client gives to a write first. A prototype served 50 to 83% of the reads, and 58 to 90% of the commits.
+**Fix.** Reads have their own [credits](../credits.md), and their own line, which comes last. So their queue holds back only reads.
 
-**Test.** `scenario.TestAnOverloadOfReadsDoesNotStopCommits` is expected to fail. It asks for 90% of the commits, and of the reads that the cluster has room for beside them.
+**Test.** `scenario.TestAnOverloadOfReadsDoesNotStopCommits`. Without the fix, 27 of its 90 commits got through.
+
+**Cost.** In an overload of reads, a `Head` or a `Get` may fail with "the cluster is overloaded, so nothing was sent".

@@ -66,9 +66,10 @@ type Pool struct {
 	redialing redialing
 	grams     *datagrams // This is nil if every call goes over TLS. The pointer never changes after the first call.
 
-	lastArrival  atomic.Int64 // A part of a large reply last came then.
-	heardOfQueue atomic.Bool  // Until this is set, no gate has ever been closed.
-	tooLate      holdbacks    // These calls have too little time left to be sent, and wait for their deadlines.
+	lastArrival   atomic.Int64 // A part of a large reply last came then.
+	rationedUntil atomic.Int64 // No node's word that it rations holds after this. It is 0 until one has.
+	credits       credits      // These are those of the client's own node.
+	held          []*waiter    // These calls have waited for a credit. The oldest still may.
 
 	// What the authority has told this client.
 	clock    atomic.Int64 // This is the authority's Unix time when Elapsed was 0, in microseconds. It is 0 until the authority has said.
@@ -162,7 +163,7 @@ func (p *Pool) Close() {
 	p.stopSearch()
 	p.stopMoving(ErrClosed)
 	p.release(ErrClosed)
-	p.tooLate.wake()
+	p.wakeHeld()
 	for _, l := range p.routes.leaders {
 		if l.cancel != nil {
 			l.cancel()

@@ -41,6 +41,7 @@ type leader struct {
 	since    time.Duration // This is when forwards was last 0.
 	failures int           // This many dials in a row have failed.
 	nextDial time.Duration
+	credits  credits
 }
 
 func (l *leader) detach() {

@@ -58,6 +58,9 @@ func (p *Pool) sendQueued(c *conn) (allHeld bool) {
 	var held []uint64
 	now := p.rt.Elapsed()
 	for hold := c.awaitsRetry(now); len(c.unsent) > 0 && c.wire.Backlog() <= maxAhead; c.unsent = c.unsent[1:] {
+		if last := len(c.unsent) - 1; p.hasWaited(c.pending[c.unsent[0]], 1, now) { // In order, each would arrive as its caller gave up.
+			c.unsent[0], c.unsent[last] = c.unsent[last], c.unsent[0]
+		}
 		switch w := c.pending[c.unsent[0]]; {
 		case w == nil:
 		case hold && w.size > large:
@@ -73,9 +76,19 @@ func (p *Pool) sendQueued(c *conn) (allHeld bool) {
 	return allHeld
 }
 
+// hasWaited reports whether a queued call has less time left than so many times its wait so far. The call may be nil.
+func (p *Pool) hasWaited(w *Call, times, now time.Duration) bool {
+	return w != nil && !w.deadline.IsZero() && w.deadline.Sub(p.rt.Now()) < times*(now-w.sentAt)
+}
+
+// isLineBehind reports whether the queue is long for the calls in it. New writes should then wait before they have their intents.
+func (p *Pool) isLineBehind(c *conn, now time.Duration) bool {
+	return len(c.unsent) > 0 && p.hasWaited(c.pending[c.unsent[0]], 16, now)
+}
+
 func (p *Pool) write(c *conn, w *Call, now time.Duration) {
 	w.unsent, w.resendAfter = false, 2*(now-w.sentAt)+p.timing.overdue(w.size)+w.request.Waits()
-	if !w.deadline.IsZero() {
+	if w.request.Object != "" {
 		w.request.PatienceMs, w.request.SentMs = p.patienceOf(w), uint32(now/time.Millisecond)
 	}
 	w.copies++

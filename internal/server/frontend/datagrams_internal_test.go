@@ -62,11 +62,11 @@ func (r *portRig) turn(after time.Duration) {
 	l := r.l
 	l.now += after
 	l.reply(l.returned.Take())
-	for l.drainPort() {
+	for l.readAfter = 0; l.drainPort(); {
 	}
 	l.beginWaiting()
 	l.behind = l.port.any()
-	l.callBack()
+	l.giveCredits()
 	l.sweep()
 }
 
@@ -89,7 +89,7 @@ func (r *portRig) holdsNothing(t *testing.T) {
 			accounts++
 		}
 	}
-	must.Equal(t, fmt.Sprint(len(l.port.byTicket), l.port.assembling, len(l.told), accounts, l.Held(), l.answers.underWay), "0 0 0 0 0 0")
+	must.Equal(t, fmt.Sprint(len(l.port.byTicket), l.port.assembling, len(l.rations[writes].listed)+len(l.rations[reads].listed), accounts, l.Held(), l.answers.underWay), "0 0 0 0 0 0")
 }
 
 type rigClient struct {
@@ -158,29 +158,7 @@ func TestPingsAndResolvesGoAheadOfWaitingCommits(t *testing.T) {
 	r.answerAll()
 	r.crowd(3*maxBegun, aResolve)
 	r.turn(0)
-	must.Equal(t, len(slices.DeleteFunc(r.begun, func(c *call.Call) bool { return c.Request.GetCommit() == nil })), maxBegun/writesOneIn)
-}
-
-func TestALineOfDatagramsClosesGatesUntilItHasEnded(t *testing.T) {
-	r := newPortRig(DefaultLimits)
-	clients := r.crowd(4*leastWindow, commitOf(10, 1000))
-	r.turn(0)
-	r.turn(200 * time.Millisecond)
-	r.answerAll()
-	r.turn(0)
-	first, last := clients[0], clients[len(clients)-1]
-	must.Equal(t, len(first.heard()), 1)
-	must.Equal(t, first.heard()[0].QueueMs, 400) // The line is 200 ms old, and this call has taken as long behind it.
-
-	r.answerAll()
-	r.turn(time.Second) // The callers of the last half have given up.
-	for range len(clients) {
-		r.turn(callBackEvery)
-	}
-	must.Equal(t, first.heard()[1].QueueEnded && first.heard()[1].Tag == 1, true)
-	must.Equal(t, len(last.heard()), 0)
-	must.Equal(t, r.l.port.dropped[expired].Load(), 2*leastWindow)
-	r.holdsNothing(t)
+	must.Equal(t, len(slices.DeleteFunc(r.begun, func(c *call.Call) bool { return c.Request.GetCommit() == nil })), maxBegun/4)
 }
 
 func TestCallsThatGetNoAnswerHoldTheWindowOnlyForAMoment(t *testing.T) {
@@ -370,80 +348,6 @@ func TestTheWindowHasRoomForFarMoreReadsOfHeads(t *testing.T) {
 	}
 	must.Equal(t, r.l.port.places, [2]int{})
 	r.holdsNothing(t)
-}
-
-func TestOverdueReadsMakeALoopAskForPatienceAndGatherCalls(t *testing.T) {
-	aRead := &pb.Request{Object: "o", Call: &pb.Request_Read{Read: new(pb.Read)}}
-	r := newPortRig(DefaultLimits)
-	patience := func() time.Duration {
-		c := r.newClient("prober")
-		c.send(1, aPing)
-		r.turn(0)
-		ping := r.begun[len(r.begun)-1]
-		stuck := r.begun[:len(r.begun)-1]
-		r.begun = []*call.Call{ping}
-		r.answerAll()
-		r.turn(0)
-		r.begun = stuck
-		heard := c.heard()
-		return time.Duration(heard[len(heard)-1].BusyForMs) * time.Millisecond
-	}
-	stall := func(size int, request *pb.Request) {
-		r.crowd(size, request)
-		for range 3 {
-			r.turn(leaseTime)
-		}
-	}
-	stall(2*crowdReads, commitOf(10, 0))
-	must.Equal(t, patience(), 0)
-	r.answerAll()
-	stall(crowdReads-1, aRead)
-	must.Equal(t, patience(), 0)
-	r.answerAll()
-	stall(crowdReads, aRead)
-	must.Equal(t, patience(), firstPatience)
-	r.answerAll()
-	stall(crowdReads, aRead)
-	must.Equal(t, patience(), firstPatience+6*leaseTime)
-	r.answerAll()
-
-	beginsAtOnce := func() bool {
-		r.crowd(1, aResolve)
-		r.turn(0)
-		defer r.answerAll()
-		return len(r.begun) > 0
-	}
-	r.turn(crowdCalm)
-	must.Equal(t, patience(), 0)
-	must.Equal(t, beginsAtOnce(), true)
-	must.Equal(t, beginsAtOnce(), false)
-	r.turn(crowdRound)
-	must.Equal(t, len(r.begun), 1)
-	r.answerAll()
-	r.turn(crowdLasts)
-	for range 2 {
-		must.Equal(t, beginsAtOnce(), true)
-	}
-}
-
-func TestAPongSaysWhetherManyClientsHaveMetSilence(t *testing.T) {
-	r := newPortRig(DefaultLimits)
-	saysMany := func(probes int, afterSilence bool) bool {
-		r.sent = nil
-		clients := r.crowd(probes, &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{WantsPadding: true, AfterSilence: afterSilence}}})
-		r.turn(0)
-		r.answerAll()
-		r.turn(time.Second)
-		return clients[0].heard()[0].ManySilences
-	}
-	must.Equal(t, saysMany(10*manySilences, false), false)
-	for range 3 {
-		must.Equal(t, saysMany(manySilences-1, true), false)
-	}
-	must.Equal(t, saysMany(manySilences, true), true)
-	must.Equal(t, saysMany(1, true), true)
-	r.turn(crowdLasts)
-	must.Equal(t, saysMany(1, true), false)
 }
 
 func TestALoopThatReadsAuthenticDatagramsLateSaysSoUnlessItWasPaused(t *testing.T) {

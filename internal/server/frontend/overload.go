@@ -51,10 +51,15 @@ type overload struct {
 	behind, overloaded bool
 	behindSince        time.Duration
 	lastTurn           time.Duration // This is how long the turn before took.
+	slowUntil          time.Duration // Turns count as long until then.
 
 	// meanTurn is the moving average of the time between full polls. There have been so many in a row, and the last was then.
 	meanTurn, polledAt time.Duration
 	fullPolls          int
+
+	// All connections that were ready before caughtUpAt have been read.
+	caughtUpAt time.Duration
+	readAfter  time.Duration // The requests of the last round had waited for up to this long to be read.
 
 	answers    answers
 	rotation   time.Duration     // This is the last survey's estimate. It is 0 unless the loop is overloaded.
@@ -134,24 +139,17 @@ func (l *loop) notePoll(full bool) {
 func (l *loop) survey() {
 	l.unread = slices.DeleteFunc(l.poller.Unread(slices.Grow(l.unread[:0], len(l.conns))), isPorts)
 	rotation := l.meanTurn * time.Duration(len(l.unread)) / time.Duration(cap(l.events))
-	unseen := l.now - l.surveyedAt
 	l.surveyedAt, l.rotation, l.busyFor = l.now, rotation, patienceFor(rotation)
-	retries := 0
 	l.untold = l.untold[:0]
 	for _, e := range l.unread {
 		c := l.conns[e.Token]
 		if c == nil {
 			continue
 		}
-		if c.unread.since == 0 {
-			c.unread.since, c.unread.unseen = l.now, unseen
-		}
+		c.surveyed = true
 		switch {
 		case c.account.key.role == pki.Node:
 		case c.account.key.role != pki.Client:
-			l.attend(c, e.Failed)
-		case c.retry.goesAhead && retries < maxRetriesAhead:
-			c.retry.goesAhead, retries = false, retries+1
 			l.attend(c, e.Failed)
 		case l.needsNotice(c):
 			l.untold = append(l.untold, c)
@@ -172,7 +170,7 @@ func milliseconds(d time.Duration) uint32 { return uint32(d / time.Millisecond) 
 
 // needsNotice reports whether a client waits to be read, and may lose its patience before the next survey.
 func (l *loop) needsNotice(c *Conn) bool {
-	waits := c.unread.since != 0 && c.socket != nil && c.unsent == 0
+	waits := c.surveyed && c.socket != nil && c.unsent == 0
 	return waits && l.busyFor > 0 && c.busyUntil < l.now+l.longestSurveyGap()
 }
 
@@ -199,12 +197,14 @@ func (l *loop) markBusy(c *Conn, reply *pb.Reply) {
 	if reply.BusyForMs = milliseconds(l.busyFor); l.busyFor > 0 {
 		c.busyUntil = l.now + l.busyFor
 	}
-	l.markQueue(c, &c.caller, reply)
 }
 
 // endTurn reports how long turns take. It needs two long ones in a row, since a pause of the whole process says nothing about what follows it.
 func (l *loop) endTurn() {
 	took := l.Runtime.Elapsed() - l.now
 	l.Pace.NoteTurn(min(took, l.lastTurn))
+	if min(took, l.lastTurn) > longTurn {
+		l.slowUntil = l.now + took + settleTime
+	}
 	l.lastTurn = took
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -99,52 +98,6 @@ func TestOneSlowTurnDoesNotMakeARotationLookEndless(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyTheRetryAfterAUselessAnswerGoesAheadAndOnlyOnce(t *testing.T) {
-	const second = time.Second
-	proven, refused := &pb.Reply{Proofs: []*pb.Proof{{}}}, call.BusyReply(tooLate)
-	for name, test := range map[string]struct {
-		unseen, unread, underWay time.Duration // The caller's patience is 10 s.
-		replies                  []*pb.Reply
-		reads                    int
-	}{
-		"a verdict in time":          {unread: 5 * second, underWay: second, replies: []*pb.Reply{proven}},
-		"a call that was read late":  {unread: 9 * second, replies: []*pb.Reply{proven}, reads: 1},
-		"one that was answered late": {unread: 5 * second, underWay: 5 * second, replies: []*pb.Reply{proven}, reads: 1},
-		"one that a survey saw late": {unseen: 4 * second, unread: 6 * second, replies: []*pb.Reply{proven}, reads: 1},
-		"one that was dropped":       {unread: 11 * second, replies: []*pb.Reply{nil}, reads: 1},
-		"one that needs other keys":  {replies: []*pb.Reply{{}}, reads: 1},
-		"a refusal":                  {replies: []*pb.Reply{refused, refused, proven, refused}, reads: 1},
-		"an outage":                  {replies: []*pb.Reply{refused, refused, refused}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l, socket := crowded(1)
-			l.handler = silentHandler{}
-			c := l.conns[0]
-			serve := func(request *pb.Request, reply *pb.Reply) {
-				call := receivedOn(c, request)
-				c.unread = unread{since: l.now - test.unread, unseen: test.unseen}
-				l.shed(call)
-				l.now += test.underWay
-				call.Reply, c.firstReply = reply.CloneVT(), call
-				l.writeReplies(c)
-			}
-			c.signers = []uint64{0}
-			for _, reply := range test.replies {
-				serve(&pb.Request{PatienceMs: 10000, SentMs: 1, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}, reply)
-			}
-			serve(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}}, new(pb.Reply)) // Most clients that wait have sent one.
-			for range 2 {
-				l.survey()
-				must.Equal(t, socket.reads, test.reads)
-			}
-		})
-	}
-}
-
-type silentHandler struct{ Handler }
-
-func (silentHandler) Replying(*Conn, *call.Call) {}
 
 func TestPushesThatComeFasterThanTheirShareOfATurnDoNotPileUp(t *testing.T) {
 	l, socket := &loop{Server: &Server{budget: budget{Limits: DefaultLimits}}, messages: host.NewMailbox[message](host.Real)}, new(countingSocket)

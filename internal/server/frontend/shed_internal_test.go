@@ -51,8 +51,9 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, c := test.loop, &Conn{caller: caller{loop: test.loop, payer: payer{account: new(account)}}}
-			c.account.key.role, c.unread.since, test.request.SentMs = test.role, l.now-test.unread, 1
+			c.account.key.role = test.role
 			call := receivedOn(c, test.request)
+			call.sentAt -= test.unread
 			must.Equal(t, l.shed(call), test.shed)
 			must.Equal(t, call.Reply.GetStatus() == pb.Reply_BUSY, test.shed && test.unread == 0)
 		})
@@ -62,15 +63,31 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 func TestRetryBehindAnExpiredRequestIsServed(t *testing.T) {
 	l := serving(time.Millisecond, 1)
 	c := &Conn{caller: caller{loop: l, payer: payer{account: new(account)}}}
-	c.account.key.role, c.unread.since = pki.Client, l.now-25*time.Second
+	c.account.key.role = pki.Client
+	l.date(receivedOn(c, &pb.Request{SentMs: 1<<32 - 5000}))
+	c.emptyAt = l.now
+	l.now += 25 * time.Second
 	for try := range uint32(3) {
 		request := &pb.Request{PatienceMs: 10000, SentMs: 1<<32 - 5000 + try*10000, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
-		must.Equal(t, l.shed(receivedOn(c, request)), try < 2)
+		r := receivedOn(c, request)
+		l.date(r)
+		must.Equal(t, l.shed(r), try < 2)
+	}
+}
+
+func TestAnAdminsFloodIsShedButNotItsOnlyCall(t *testing.T) {
+	l := serving(2*time.Second, 2000)
+	c := &Conn{caller: caller{loop: l, payer: payer{account: new(account)}}}
+	c.account.key.role = pki.Admin
+	for calls := range 3 {
+		r := receivedOn(c, commitOf(10, 1000))
+		l.countBegun(r, 1)
+		must.Equal(t, l.shed(r), calls > 0)
 	}
 }
 
 func receivedOn(c *Conn, request *pb.Request) *received {
-	r := &received{Call: call.Call{Request: request}, from: &c.caller, conn: c}
+	r := &received{Call: call.Call{Request: request}, from: &c.caller, conn: c, sentAt: c.loop.now}
 	r.Replier = r
 	return r
 }

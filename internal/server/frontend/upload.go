@@ -56,5 +56,6 @@ func (l *loop) reportToLeader(c *Conn) {
 		return
 	}
 	c.settle()
+	r.sentAt = l.now
 	l.begin(r)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/datagram"
 )
 
-// visit stands for a connection while a ticket has calls under way at a loop, or waits to be called back. It belongs to that loop.
+// visit stands for a connection while a ticket has calls under way at a loop, or waits for a credit. It belongs to that loop.
 type visit struct {
 	caller
 	id     datagram.TicketID
@@ -19,8 +19,10 @@ type visit struct {
 	holder datagram.Holder
 	sender access.Sender
 	calls  []taggedCall // These have not been answered. Some may lack parts.
-	// last is the way back of the last reply, for a notice that the queue has ended.
+	// last is the way back of the last reply, for a credit that comes by itself.
 	last wayBack
+	// patientUntil is when the client may need another acknowledgement.
+	patientUntil time.Duration
 }
 
 type taggedCall struct {
@@ -30,7 +32,7 @@ type taggedCall struct {
 
 // visits are those of one loop.
 type visits struct {
-	// Invariant: between datagrams, each of these has a call or is listed at the gates.
+	// Invariant: between datagrams, each of these has a call or is listed for a credit.
 	byTicket map[uint64]*visit // The key is shortID.
 	// assembling counts the calls that lack parts.
 	assembling      int
@@ -107,7 +109,7 @@ func (l *loop) visitOf(ticket *datagram.OpenedTicket) *visit {
 	if !ticket.ReadHolder(&v.holder) {
 		return nil
 	}
-	v.id, v.keys = ticket.ID, ticket.Keys
+	v.id, v.keys, v.patientUntil = ticket.ID, ticket.Keys, 0
 	v.sender = l.Datagrams.Guard.NewTicketSender(v.holder.Who, ticket.ID.Key(), v.holder.Ends)
 	v.sender.Recall(p.passes.of(v.id))
 	v.caller = caller{loop: l, payer: payer{budget: &l.budget, account: l.budget.open(v.holder.Who), replyGuess: firstReplyGuess}}
@@ -120,7 +122,7 @@ func (l *loop) visitOf(ticket *datagram.OpenedTicket) *visit {
 
 // settleVisit follows each change to a visit, and ends one that nothing needs.
 func (l *loop) settleVisit(v *visit) {
-	v.left = len(v.calls) == 0 && !v.gate.listed
+	v.left = len(v.calls) == 0 && !v.claims[writes].listed && !v.claims[reads].listed
 	v.settle()
 	if v.left {
 		delete(l.port.byTicket, shortID(v.id))

@@ -424,67 +424,6 @@ func TestCommitsSurviveDatagramsThatAreLostRepeatedAndLate(t *testing.T) {
 	}
 }
 
-func TestTheGateOfDatagramsHoldsAWriteUntilItsNodeCallsOrFails(t *testing.T) {
-	const timeout = 2 * time.Second
-	for name, end := range map[string]func(*cluster, *impatientClient, *timedWrite){
-		"it is called back": func(c *cluster, _ *impatientClient, w *timedWrite) {
-			c.fallBehind(0)
-			must.Equal(c.t, c.RunUntil(2*moment, w.hasEnded), true)
-			must.Equal(c.t, w.verdict.Outcome, ledgerlock.Committed)
-		},
-		"its client is closed": func(c *cluster, k *impatientClient, w *timedWrite) {
-			k.process.Go(func() { must.Do(k.Close()) })
-			must.Equal(c.t, c.RunUntil(moment, w.hasEnded), true)
-		},
-		"the overload goes on": func(c *cluster, k *impatientClient, w *timedWrite) {
-			must.Equal(c.t, c.RunUntil(patience, w.endedAtGate), true)
-			k.keepWriting()
-			must.Equal(c.t, c.RunUntil(patience, k.hasJustCommitted), true)
-		},
-		"its node loses power": func(c *cluster, k *impatientClient, w *timedWrite) {
-			c.a.process.PowerOff()
-			c.RunUntil(patience, w.hasEnded)
-			k.keepWriting()
-			must.Equal(c.t, c.RunUntil(3*time.Second, k.hasJustCommitted), true)
-		},
-		"its node is cut off": func(c *cluster, k *impatientClient, w *timedWrite) {
-			c.Part(c.a.Machine, k.Machine, c.b.Machine, c.c.Machine)
-			c.RunUntil(patience, w.hasEnded)
-			k.keepWriting()
-			must.Equal(c.t, c.RunUntil(3*time.Second, k.hasJustCommitted), true)
-		},
-		"its node is paused": func(c *cluster, k *impatientClient, w *timedWrite) {
-			c.a.process.Pause()
-			c.RunUntil(patience, w.hasEnded)
-			k.keepWriting()
-			must.Equal(c.t, c.RunUntil(3*time.Second, k.hasJustCommitted), true)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
-			k := c.newImpatientClient("writer", c.a, timeout)
-			start := func() *timedWrite {
-				k.process.Go(k.write)
-				c.RunFor(time.Millisecond)
-				return k.lastWrite()
-			}
-			c.RunUntil(patience, start().hasEnded)
-			c.RunFor(3 * time.Second)
-			c.a.Behind = timeout / 6
-			c.a.status() // Its loop wakes up, and measures its queue.
-			c.RunFor(4 * moment)
-			c.RunUntil(patience, start().hasEnded) // Its reply names that.
-			c.RunFor(time.Second / 2)
-			sent := 0
-			c.OnDatagram = func(d *machine.Datagram) { sent++ }
-			w := start()
-			must.Equal(t, c.RunUntil(timeout/4, w.hasEnded), false)
-			must.Equal(t, sent, 0)
-			end(c, k, w)
-		})
-	}
-}
-
 func TestAFleetsWatchesReturnInTurnAndMissNothingMeanwhile(t *testing.T) {
 	const fleet = 40
 	c := newCluster(t)

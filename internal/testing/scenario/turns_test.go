@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -324,9 +323,7 @@ func TestManyUpdatesOfOneClientKeepTheirObjectBusy(t *testing.T) {
 		})
 	}
 	c.RunFor(time.Duration(len(commits)) * time.Second)
-	var broken error
 	if slices.Min(commits[1:]) < slices.Max(commits[1:])/3 {
-		broken = fmt.Errorf("the commits of each second are %v", commits)
+		t.Errorf("the commits of each second are %v", commits)
 	}
-	known.Issue(t, "many-updates-collapse", broken)
 }

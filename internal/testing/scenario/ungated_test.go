@@ -63,7 +63,7 @@ func TestAnOverloadLeavesNoWriterInDoubtThatCancelsWithoutADeadline(t *testing.T
 		c.RunFor(2 * patience)
 	}
 	c.fallBehind(0)
-	known.Issue(t, "overload-misses-callers-without-deadline", broken)
+	must.Equal(t, broken, nil)
 }
 
 func TestAStarvedNodeGetsNoNewHandshakes(t *testing.T) {

@@ -22,7 +22,7 @@ func (s *sim) spreadEagerly(p *program, _ scene) bool {
 	return true
 }
 
-// overload has one node, or every node, fall behind with its reading. It then sheds calls, and closes its clients' gates.
+// overload has one node, or every node, fall behind with its reading. It then sheds calls, and rations new work.
 // The delay is in proportion to no time-out, since the thresholds for that are fixed.
 func (s *sim) overload(p *program, _ scene) bool {
 	behind, lasts := s.Between(80*time.Millisecond, 800*time.Millisecond), s.elections(5, 40)
@@ -33,19 +33,19 @@ func (s *sim) overload(p *program, _ scene) bool {
 	return true
 }
 
-// countGates sees each reply.
-func (s *sim) countGates(reply *pb.Reply) {
-	if reply.QueueMs != 0 {
-		s.counts["gates closed"]++
-	}
-	if reply.QueueEnded {
-		s.counts["clients called back"]++
+// countCredits sees each reply.
+func (s *sim) countCredits(reply *pb.Reply) {
+	switch credit := reply.Credit; {
+	case credit.GetLapseMs() != 0 && credit.Calls == 0:
+		s.counts["clients told to wait for a credit"]++
+	case credit.GetNumber() != 0:
+		s.counts["credits sent by themselves"]++
 	}
 }
 
 // countHeldWrite sees the error of each call.
 func (s *sim) countHeldWrite(err error) {
 	if err != nil && strings.Contains(err.Error(), "overloaded, so nothing was sent") {
-		s.counts["writes that ended at a gate"]++
+		s.counts["calls that ended without a credit"]++
 	}
 }

@@ -248,8 +248,8 @@ func (s *sim) answerSent(d *machine.Datagram) {
 // countAnswer reports whether a reply says that its request was served, and is not only about the datagram or the queue.
 func (s *sim) countAnswer(reply *pb.Reply) (served bool) {
 	switch {
-	case reply.QueueEnded:
-		s.counts["datagrams answered: the queue has ended"]++
+	case reply.Credit.GetNumber() != 0:
+		s.counts["datagrams answered: a credit"]++
 	case reply.WrongDateMs != 0:
 		s.counts["datagrams answered: wrong date"]++
 	case reply.NeedsTicket:

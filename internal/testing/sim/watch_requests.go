@@ -95,7 +95,7 @@ func (s *sim) reply(at scene, reply *pb.Reply) {
 	}
 	s.countTurnsAndQuotas(at, reply)
 	s.countForms(reply)
-	s.countGates(reply)
+	s.countCredits(reply)
 	if len(reply.Proofs) == 0 && len(reply.Contents) > 0 {
 		s.counts["provisional requests overtaken"]++
 	}

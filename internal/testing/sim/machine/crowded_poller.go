@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -45,7 +46,34 @@ func (p *crowdedPoller) AddPort(port transport.Port, token uint32) error {
 
 func (p *crowdedPoller) Add(stream transport.Stream, token uint32) (transport.Socket, error) {
 	p.crowd = transport.Event{}
-	return p.Poller.Add(stream, token)
+	socket, err := p.Poller.Add(stream, token)
+	if err == nil && stream.Peer().Role == pki.Client {
+		socket = timedSocket{socket, p.machine}
+	}
+	return socket, err
+}
+
+// timedSocket keeps the loop busy with each read and write of a client's connection, as a port does with each datagram.
+type timedSocket struct {
+	transport.Socket
+	machine *Machine
+}
+
+func (s timedSocket) Read(p []byte) (int, error) {
+	n, err := s.Socket.Read(p)
+	s.work(n, s.machine.ReceiveTime)
+	return n, err
+}
+
+func (s timedSocket) Write(p []byte) (int, error) {
+	s.work(len(p), s.machine.AnswerTime)
+	return s.Socket.Write(p)
+}
+
+func (s timedSocket) work(bytes int, took time.Duration) {
+	if bytes > 0 && took > 0 {
+		s.machine.world.wait(context.Background(), took)
+	}
 }
 
 func (p *crowdedPoller) Poll(events []transport.Event) []transport.Event {

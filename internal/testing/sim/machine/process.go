@@ -39,7 +39,7 @@ type Machine struct {
 	Lateness time.Duration
 	// Behind is how long a node's clients wait to be read, as if a crowd were ahead of them. It needs NewPoller.
 	Behind time.Duration
-	// ReceiveTime and AnswerTime are how long a node's loop is busy with each datagram that it reads, and that it sends.
+	// ReceiveTime and AnswerTime are how long a node's loop is busy with each packet that it reads from a client, and that it sends to one.
 	// No other work takes any time, so these give the node a peak that a load can exceed.
 	ReceiveTime, AnswerTime time.Duration
 

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // An overload must leave 90% of the peak, and under 0.1% of the commits unknown.
@@ -50,7 +50,7 @@ func (c *cluster) offer(fleet []*client, rate int, lasts time.Duration, call off
 			}
 			return nil
 		}
-		c.After(c.Between(0, lasts), func() { k.process.Go(func() { _ = k.within(time.Second, true, count) }) })
+		c.After(time.Duration(c.Rand.Int64N(int64(lasts))), func() { k.process.Go(func() { _ = k.within(time.Second, true, count) }) })
 	}
 	return load
 }
@@ -74,10 +74,10 @@ func (c *cluster) checkPeak(fleet []*client, peak int, call offeredCall) {
 	must.Equal(c.t, load.served >= peak*99/100, true)
 }
 
-// crowdedFleet is so many clients that few have enough calls under way to go over to TLS, whose work takes no time.
+// crowdedFleet is so many clients that few have enough calls under way to go over to TLS.
 const crowdedFleet = 800
 
-// slowProcessors lets each node serve 2,000 datagrams a second.
+// slowProcessors lets each node serve 2,000 packets a second.
 func (c *cluster) slowProcessors() {
 	each(c.nodes, func(s *server) { s.ReceiveTime, s.AnswerTime = 100*time.Microsecond, 400*time.Microsecond })
 }
@@ -90,7 +90,32 @@ func TestAnOverloadFromAFleetKeepsItsUsefulWork(t *testing.T) {
 	c.checkPeak(fleet, peak, offeredPut(100))
 	load := c.offer(fleet, 5*peak, lasts, offeredPut(100))
 	c.RunFor(lasts + 2*time.Second)
-	known.Issue(t, "overload-loses-useful-work", load.shortOf(peak, lasts))
+	must.Equal(t, load.shortOf(peak, lasts), nil)
+	c.checkPeak(fleet, peak, offeredPut(100))
+}
+
+// overloadTenfold has a fleet over TLS offer ten times a peak, and returns what became of its first 2 s, and of the next 3.
+func overloadTenfold(t *testing.T) (onset, rest error) {
+	const peak, first, lasts = 60, 2 * time.Second, 3 * time.Second
+	c := newRoomyCluster(t).overTLS()
+	fleet := c.newIdleFleet(100)
+	each(c.nodes, func(s *server) { s.ReceiveTime, s.AnswerTime = time.Millisecond, 4*time.Millisecond })
+	c.checkPeak(fleet, peak, offeredPut(100))
+	early := c.offer(fleet, 10*peak, first, offeredPut(100))
+	c.RunFor(first)
+	later := c.offer(fleet, 10*peak, lasts, offeredPut(100))
+	c.RunFor(lasts + 2*time.Second)
+	return early.shortOf(peak, first), later.shortOf(peak, lasts)
+}
+
+func TestAnOverloadFromAFleetOverTLSKeepsItsUsefulWork(t *testing.T) {
+	_, rest := overloadTenfold(t)
+	must.Equal(t, rest, nil)
+}
+
+func TestTheOnsetOfAnOverloadLeavesNoWriterInDoubt(t *testing.T) {
+	onset, _ := overloadTenfold(t)
+	known.Issue(t, "overload-onset-leaves-writes-in-doubt", onset)
 }
 
 func TestAnOverloadOfReadsDoesNotStopCommits(t *testing.T) {
@@ -101,16 +126,33 @@ func TestAnOverloadOfReadsDoesNotStopCommits(t *testing.T) {
 	c.checkPeak(fleet, peak, offeredRead)
 	reads, commits := c.offer(fleet, 5*peak, lasts, offeredRead), c.offer(fleet, commitRate, lasts, offeredPut(100))
 	c.RunFor(lasts + 2*time.Second)
-	known.Issue(t, "read-overload-stops-commits", errors.Join(reads.shortOf(peak-2*commitRate, lasts), commits.shortOf(commitRate, lasts)))
+	must.Equal(t, reads.shortOf(peak-2*commitRate, lasts), nil)
+	must.Equal(t, commits.shortOf(commitRate, lasts), nil)
 }
 
 func TestAnOverloadFromABusyClientKeepsItsUsefulWork(t *testing.T) {
 	const peak, size, lasts = 400, 16 << 10, 4 * time.Second
-	c := newRoomyCluster(t).overTLS()
-	fleet := c.newIdleFleet(1)
-	c.thinLinks(peak * size * 5 / 4)
-	c.checkPeak(fleet, peak, offeredPut(size))
-	load := c.offer(fleet, 3*peak, lasts, offeredPut(size))
-	c.RunFor(lasts + 2*time.Second)
-	known.Issue(t, "busy-client-overload-serves-nobody", load.shortOf(peak, lasts))
+	for name, narrow := range map[string]func(*cluster, *client){
+		"of the nodes' links": func(c *cluster, _ *client) { c.thinLinks(peak * size * 5 / 4) },
+		"of its own line": func(c *cluster, k *client) {
+			c.OnConnect = func(p *machine.Pipe) {
+				if p.From == k.process {
+					p.Rate = peak * size * 5 / 4
+				}
+			}
+			for _, p := range c.Pipes() {
+				c.OnConnect(p)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newRoomyCluster(t).overTLS()
+			fleet := c.newIdleFleet(1)
+			narrow(c, fleet[0])
+			c.checkPeak(fleet, peak, offeredPut(size))
+			load := c.offer(fleet, 3*peak, lasts, offeredPut(size))
+			c.RunFor(lasts + 2*time.Second)
+			must.Equal(t, load.shortOf(peak, lasts), nil)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type timedWrite struct {
 
 func (w *timedWrite) hasEnded() bool { return w.ended != 0 }
 
-func (w *timedWrite) endedAtGate() bool {
+func (w *timedWrite) endedUnsent() bool {
 	return w.err != nil && strings.Contains(w.err.Error(), "overloaded, so nothing was sent")
 }
 
@@ -87,7 +88,7 @@ func (k *impatientClient) hasJustCommitted() bool {
 }
 
 func (k *impatientClient) wasHeldBack() bool {
-	return slices.ContainsFunc(k.writes, (*timedWrite).endedAtGate)
+	return slices.ContainsFunc(k.writes, (*timedWrite).endedUnsent)
 }
 
 // checkAnswers compares every answer with the object's history, as another client reads it.
@@ -120,8 +121,8 @@ func (k *impatientClient) checkAnswers() {
 	}
 }
 
-// gateFaults last for a few seconds of an overload, unless they return no end.
-var gateFaults = map[string]func(*cluster, []*impatientClient) (end func()){
+// overloadFaults last for a few seconds of an overload, unless they return no end.
+var overloadFaults = map[string]func(*cluster, []*impatientClient) (end func()){
 	"nothing else": func(*cluster, []*impatientClient) func() { return nil },
 	"the leader is killed": func(c *cluster, _ []*impatientClient) func() {
 		c.a.kill()
@@ -142,7 +143,7 @@ var gateFaults = map[string]func(*cluster, []*impatientClient) (end func()){
 	"the connections break": func(c *cluster, _ []*impatientClient) func() {
 		return func() { c.Sever(c.a.Machine) }
 	},
-	"the calls back are lost": func(c *cluster, clients []*impatientClient) func() {
+	"the credits are lost": func(c *cluster, clients []*impatientClient) func() {
 		c.holdPipes(func(p *machine.Pipe) bool { return p.To.Identity.Role == pki.Client })
 		var deaf []*machine.Flow
 		for _, k := range clients {
@@ -162,9 +163,9 @@ var gateFaults = map[string]func(*cluster, []*impatientClient) (end func()){
 	},
 }
 
-func TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards(t *testing.T) {
+func TestRationedWritesAreAnsweredRightlyAndGoOnAfterwards(t *testing.T) {
 	bothWays(t, func(t *testing.T) {
-		for name, fault := range gateFaults {
+		for name, fault := range overloadFaults {
 			t.Run(name, func(t *testing.T) {
 				c := newRoomyCluster(t)
 				var clients []*impatientClient
@@ -193,14 +194,8 @@ func TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards(t *testing.T
 				}
 				c.RunFor(2 * time.Second)
 				for _, k := range running {
-					// Those connections stay dead. An Update reads over one, so a client's first may have to find that out.
-					mayBeDead := name == "the calls back are lost"
-					for i, w := range k.writes {
-						limit := 10 * moment
-						if isUpdate := (i+1)%4 == 0; mayBeDead && isUpdate && w.ended > calm {
-							limit, mayBeDead = limit+time.Second/2, false
-						}
-						if w.ended > calm && (w.verdict.Outcome != ledgerlock.Committed || w.ended-max(w.began, calm) > limit) {
+					for _, w := range k.writes {
+						if w.ended > calm && (w.verdict.Outcome != ledgerlock.Committed || w.ended-max(w.began, calm) > 10*moment) {
 							t.Errorf("%s: a write from %v to %v ended as %v, though all was calm by %v", k.Name, w.began, w.ended, w.verdict, calm)
 						}
 					}
@@ -213,8 +208,8 @@ func TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards(t *testing.T
 	})
 }
 
-// heldWrite returns a client of the leader whose gate has just closed, and a write that has begun to wait there.
-func (c *cluster) heldWrite(timeout time.Duration) (*impatientClient, *timedWrite) {
+// heldWrite returns a client of the leader, which has fallen behind and left it without a credit, and a write that has begun to wait for one.
+func (c *cluster) heldWrite(timeout, behind time.Duration) (*impatientClient, *timedWrite) {
 	k := c.newImpatientClient("writer", c.a, timeout)
 	start := func() *timedWrite {
 		k.process.Go(k.write)
@@ -222,44 +217,55 @@ func (c *cluster) heldWrite(timeout time.Duration) (*impatientClient, *timedWrit
 		return k.lastWrite()
 	}
 	c.RunUntil(patience, start().hasEnded)
-	c.a.Behind = timeout / 6
+	c.RunFor(3 * time.Second)
+	c.a.Behind = behind
 	c.a.status() // Its loop wakes up, and measures its queue.
-	c.RunFor(4 * moment)
-	k.reads(k.Name, 1, 0) // The reply names that.
+	c.RunFor(6 * moment)
+	c.RunUntil(patience, start().hasEnded) // Its reply brings no credit.
+	c.RunFor(behind + moment)
 	return k, start()
 }
 
-func TestAHeldWriteSendsNothingUntilItIsCalledBack(t *testing.T) {
-	c := newCluster(t).overTLS()
-	k, w := c.heldWrite(4 * time.Second)
-	sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
-	must.Equal(t, c.RunUntil(2*time.Second, w.hasEnded), false)
-	must.Equal(t, *sent, 0)
-	c.fallBehind(0)
-	must.Equal(t, c.RunUntil(2*moment, w.hasEnded), true)
-	must.Equal(t, w.verdict.Outcome, ledgerlock.Committed)
+func TestAHeldWriteSendsNothingUntilItHasItsCredit(t *testing.T) {
+	bothWays(t, func(t *testing.T) {
+		c := newCluster(t)
+		k, w := c.heldWrite(2*time.Second, time.Second/3)
+		sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
+		c.OnDatagram = func(d *machine.Datagram) {
+			if !d.Answer {
+				*sent++
+			}
+		}
+		must.Equal(t, c.RunUntil(900*time.Millisecond, w.hasEnded), false)
+		must.Equal(t, *sent, 0)
+		c.fallBehind(0)
+		must.Equal(t, c.RunUntil(2*moment, w.hasEnded), true)
+		must.Equal(t, w.verdict.Outcome, ledgerlock.Committed)
+	})
 }
 
 func TestCloseEndsAHeldWriteAtOnce(t *testing.T) {
-	for name, before := range map[string]func(*cluster){
-		"its gate is closed":           func(*cluster) {},
-		"it was called back too late":  func(c *cluster) { c.fallBehind(0) },
-		"its node was killed too late": func(c *cluster) { c.a.kill() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t).overTLS()
-			k, w := c.heldWrite(4 * time.Second)
-			c.RunFor(3100 * time.Millisecond)
-			before(c)
-			must.Equal(t, c.RunUntil(moment, w.hasEnded), false)
-			k.process.Go(func() { must.Do(k.Close()) })
-			must.Equal(t, c.RunUntil(moment, w.hasEnded), true)
-			must.Equal(t, errors.Is(w.err, link.ErrClosed), true)
-		})
-	}
+	bothWays(t, func(t *testing.T) {
+		for name, before := range map[string]func(*cluster){
+			"it has no credit":             func(*cluster) {},
+			"its credit came too late":     func(c *cluster) { c.fallBehind(0) },
+			"its node was killed too late": func(c *cluster) { c.a.kill() },
+		} {
+			t.Run(name, func(t *testing.T) {
+				c := newCluster(t)
+				k, w := c.heldWrite(2*time.Second, time.Second/3)
+				c.RunFor(1100 * time.Millisecond)
+				before(c)
+				must.Equal(t, c.RunUntil(2*moment, w.hasEnded), false)
+				k.process.Go(func() { must.Do(k.Close()) })
+				must.Equal(t, c.RunUntil(moment, w.hasEnded), true)
+				must.Equal(t, errors.Is(w.err, link.ErrClosed), true)
+			})
+		}
+	})
 }
 
-// Its gate would stay closed for 10 s. The node has asked for nearly 3 s of patience, which any call gives it.
+// The node has asked for patience, which any call gives it.
 func TestAHeldWriteLeavesANodeThatHasFallenSilent(t *testing.T) {
 	for name, silence := range map[string]func(*cluster, *impatientClient){
 		"it loses power": func(c *cluster, _ *impatientClient) { c.a.process.PowerOff() },
@@ -269,24 +275,62 @@ func TestAHeldWriteLeavesANodeThatHasFallenSilent(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t).overTLS()
-			k, w := c.heldWrite(4 * time.Second)
-			silence(c, k)
-			lost := c.Now()
-			c.RunUntil(patience, w.hasEnded)
-			k.keepWriting()
-			must.Equal(t, c.RunUntil(2*patience, k.hasJustCommitted), true)
-			must.Equal(t, tookOver(5*time.Second, c.Now()-lost), nil)
+			bothWays(t, func(t *testing.T) {
+				c := newCluster(t)
+				k, w := c.heldWrite(2*time.Second, time.Second/3)
+				silence(c, k)
+				lost := c.Now()
+				c.RunUntil(patience, w.hasEnded)
+				if w.verdict.Outcome != ledgerlock.Committed {
+					k.keepWriting()
+					must.Equal(t, c.RunUntil(2*patience, k.hasJustCommitted), true)
+				}
+				must.Equal(t, tookOver(5*time.Second, c.Now()-lost), nil)
+			})
 		})
 	}
 }
 
-func TestAGateDoesNotStayClosedThroughALongOverload(t *testing.T) {
-	c := newCluster(t).overTLS()
-	k, w := c.heldWrite(2 * time.Second)
-	must.Equal(t, c.RunUntil(patience, w.endedAtGate), true)
-	k.keepWriting()
-	must.Equal(t, c.RunUntil(patience, k.hasJustCommitted), true)
+func TestAWriteGetsItsCreditThoughAnOverloadGoesOn(t *testing.T) {
+	bothWays(t, func(t *testing.T) {
+		c := newCluster(t)
+		k, w := c.heldWrite(2*time.Second, 2*time.Second/6)
+		must.Equal(t, c.RunUntil(patience, w.endedUnsent), true)
+		k.keepWriting()
+		must.Equal(t, c.RunUntil(3*time.Second, k.hasJustCommitted), true)
+	})
+}
+
+func TestALostCreditLapsesAndItsReplayGivesNone(t *testing.T) {
+	const behind = 150 * time.Millisecond
+	c := newCluster(t)
+	k, w := c.heldWrite(2*time.Second, behind)
+	var credit *machine.Datagram
+	c.OnDatagram = func(d *machine.Datagram) { d.Drop = d.Answer }
+	c.fallBehind(0)
+	c.RunFor(2 * moment)
+	c.OnDatagram = nil
+	must.Equal(t, w.hasEnded(), false)
+	must.Equal(t, c.RunUntil(time.Second-2*moment, w.hasEnded), true)
+	must.Equal(t, w.verdict.Outcome, ledgerlock.Committed)
+
+	hold := func() *timedWrite {
+		c.a.Behind = behind
+		c.a.status()
+		for k.process.Go(k.write); ; k.process.Go(k.write) {
+			if c.RunFor(3 * behind); !k.lastWrite().hasEnded() {
+				return k.lastWrite()
+			}
+		}
+	}
+	w = hold()
+	c.OnDatagram = func(d *machine.Datagram) { credit = cmp.Or(credit, d) }
+	c.fallBehind(0)
+	must.Equal(t, c.RunUntil(2*moment, w.hasEnded), true)
+	c.OnDatagram = nil
+	w = hold()
+	credit.Flow.Inject(credit.Payload)
+	must.Equal(t, c.RunUntil(3*behind, w.hasEnded), false)
 }
 
 // The alert of an overload depends on this count, since such a write never reaches a node.
