@@ -105,6 +105,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [background-work](background-work.md): One share of the machine for all background work.
 - [sharing-a-node](sharing-a-node.md): Limiting what one client can take from a node.
 - [garbage-of-large-contents](garbage-of-large-contents.md): Why a node took 2 GiB under large contents.
+- [credits](credits.md): New work waits in its client until a node has room.
 - [shedding-late-calls](shedding-late-calls.md): An overload from callers that give up.
 - [notices-in-an-overload](notices-in-an-overload.md): Why a few callers waited over 30 s on starved nodes, and what is left.
 - [failover-under-load](failover-under-load.md): Deputies, catching up from the segments, and a node that wakes.

@@ -2,6 +2,8 @@
 
 **A returning fleet with tickets took its cluster down for good, by its own probes, copies and handshakes. Clients now back off when some packets get through and others don't, and a node asks for that. That ends the collapse where a full network drops packets. Where it queues them for many seconds, [it did not](return-of-a-million.md#where-the-time-went), until [they learned to double their waits](deep-queues.md).**
 
+The node's part in this has since been deleted, in favour of [credits](credits.md).
+
 ## The problem
 
 We rehearsed [the return of 900,000](return-of-a-million.md) at a quarter of its size: 225,000 watching appliances, and three hosts of which one was silent. Each host's tunnel passes about 125,000 packets a second, in and out together.

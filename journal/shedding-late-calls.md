@@ -2,6 +2,8 @@
 
 **An overloaded loop drops only the requests that have certainly expired. It answers "busy" only for the queues behind it. Impatient clients hold new commits back until it calls for them.**
 
+[Credits](credits.md) have since replaced the gate.
+
 ## The problem
 
 Once `bench` could offer a real overload, with a patience of 1 s and five objects for each client, the cluster fell to no commits at all. It stayed there after the load had fallen back.

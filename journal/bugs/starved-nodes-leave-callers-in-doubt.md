@@ -9,6 +9,8 @@ Status: open
 **Cause.** A loop reads its clients in rotation, and can't tell a call that ends a doubt from new work until it has read it. Only the retry after a late answer or a refusal goes ahead.
 On slower machines we saw clients' dials stretch a rotation far beyond 30 s. But those three runs had few dials, and we have no trace of them. Retries that go ahead lengthen the rotation too, which may play a part.
 
+[Credits](../credits.md) have since replaced those retries, and should keep a rotation short. That scene has not been run with them.
+
 **To try.** Reading a socket takes under 4% of such a node's time. So a loop could read every connection promptly, within its byte budget, and queue the calls by urgency and age.
 The library could also use the late answer to an earlier copy of a request, which it now discards.
 

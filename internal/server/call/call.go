@@ -49,6 +49,8 @@ type Call struct {
 	Size int
 	// Arrived is when the request was read.
 	Arrived time.Duration
+	// Queued is how long it had waited in this machine before that, as far as that is known.
+	Queued time.Duration
 	// Deadline is when the router stops looking for a leader. See SeeksLeader.
 	Deadline time.Duration
 	// Shard is the group that it is routed to.

@@ -145,6 +145,8 @@ func TestALineOfDatagramsIsAcknowledgedAndRationedUntilItHasEnded(t *testing.T) 
 		r.turn(100 * ms)
 		r.answerAll()
 	}
+	r.turn(0)
+	must.Equal(t, r.begun[0].Queued, 400*ms) // The metrics count that too.
 	late := r.newClient("late")
 	late.send(1, commitOf(10, 1000))
 	r.turn(0)

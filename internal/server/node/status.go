@@ -76,7 +76,7 @@ type metrics struct {
 func (n *node) countReply(c *call.Call) {
 	switch status := c.Reply.Status; {
 	case status == pb.Reply_OK && c.Request.GetCommit() != nil:
-		n.metrics.commit.Observe(n.Runtime.Elapsed() - c.Arrived)
+		n.metrics.commit.Observe(n.Runtime.Elapsed() - c.Arrived + c.Queued)
 	case status != pb.Reply_OK && uint(status) < uint(len(n.metrics.failures)):
 		n.metrics.failures[status].Add(1)
 	}
