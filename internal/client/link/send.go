@@ -77,8 +77,8 @@ func (p *Pool) sendQueued(c *conn) (allHeld bool) {
 }
 
 // hasWaited reports whether a queued call has less time left than so many times its wait so far. The call may be nil.
-func (p *Pool) hasWaited(w *Call, times, now time.Duration) bool {
-	return w != nil && !w.deadline.IsZero() && w.deadline.Sub(p.rt.Now()) < times*(now-w.sentAt)
+func (p *Pool) hasWaited(w *Call, times int, now time.Duration) bool {
+	return w != nil && !w.deadline.IsZero() && w.deadline.Sub(p.rt.Now()) < time.Duration(times)*(now-w.sentAt)
 }
 
 // isLineBehind reports whether the queue is long for the calls in it. New writes should then wait before they have their intents.
