@@ -94,27 +94,27 @@ func TestAnOverloadFromAFleetKeepsItsUsefulWork(t *testing.T) {
 	c.checkPeak(fleet, peak, offeredPut(100))
 }
 
-// overloadTenfold has a fleet over TLS offer ten times a peak, and returns what became of its first 2 s, and of the next 3.
-func overloadTenfold(t *testing.T) (onset, rest error) {
+// overloadOverTLS has a fleet offer so many times a peak, and returns what became of its first 2 s, and of the next 3.
+func overloadOverTLS(t *testing.T, times int) (onset, rest error) {
 	const peak, first, lasts = 60, 2 * time.Second, 3 * time.Second
 	c := newRoomyCluster(t).overTLS()
 	fleet := c.newIdleFleet(100)
 	each(c.nodes, func(s *server) { s.ReceiveTime, s.AnswerTime = time.Millisecond, 4*time.Millisecond })
 	c.checkPeak(fleet, peak, offeredPut(100))
-	early := c.offer(fleet, 10*peak, first, offeredPut(100))
+	early := c.offer(fleet, times*peak, first, offeredPut(100))
 	c.RunFor(first)
-	later := c.offer(fleet, 10*peak, lasts, offeredPut(100))
+	later := c.offer(fleet, times*peak, lasts, offeredPut(100))
 	c.RunFor(lasts + 2*time.Second)
 	return early.shortOf(peak, first), later.shortOf(peak, lasts)
 }
 
 func TestAnOverloadFromAFleetOverTLSKeepsItsUsefulWork(t *testing.T) {
-	_, rest := overloadTenfold(t)
+	_, rest := overloadOverTLS(t, 10)
 	must.Equal(t, rest, nil)
 }
 
 func TestTheOnsetOfAnOverloadLeavesNoWriterInDoubt(t *testing.T) {
-	onset, _ := overloadTenfold(t)
+	onset, _ := overloadOverTLS(t, 25)
 	known.Issue(t, "overload-onset-leaves-writes-in-doubt", onset)
 }
 
