@@ -186,7 +186,11 @@ func (w *World) carry(d *Datagram, from, to *Machine, arrive func()) {
 		if w.Chance(max(from.Loss, to.Loss)) || w.Chance(w.Weather.Lost) || w.dropsDatagram(d, from, to) {
 			continue
 		}
-		delay := w.around(w.Latency) + from.Delay + w.roundTrip(from, to)/2
+		queued, lost := between(from, to).pass(1, w.now)
+		if lost {
+			continue
+		}
+		delay := queued + w.around(w.Latency) + from.Delay + w.roundTrip(from, to)/2
 		if w.Chance(w.Weather.Held) {
 			delay += w.Between(time.Millisecond, w.Weather.HeldFor)
 		}

@@ -154,6 +154,7 @@ func (d disguise) DialFlow(ctx context.Context, address string) (transport.Flow,
 func (p *Process) dialAs(ctx context.Context, who pki.Identity, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	w := p.world
 	end := w.now + p.Machine.truly(timeout)
+	p.Machine.Dials++
 	// A handshake that gets no answer is sent again after a second.
 	for delay := p.Machine.DialTime + w.around(2*w.Latency); ; delay = time.Second {
 		if ctx.Err() == nil {
@@ -173,7 +174,7 @@ func (p *Process) dialAs(ctx context.Context, who pki.Identity, address string, 
 		if peer := l.process; peer.paused > 0 || w.isCut(p.Machine, peer.Machine) || w.isCut(peer.Machine, p.Machine) || w.dropsDial(p.Machine, peer.Machine) {
 			continue
 		}
-		if p.Identity.Role == pki.Client && !p.waitInQueue(ctx, l) {
+		if !p.passBottleneck(ctx, l, end) || p.Identity.Role == pki.Client && !p.waitInQueue(ctx, l) {
 			continue
 		}
 		if peer := l.process.Identity; peer.Role != role {

@@ -96,6 +96,7 @@ func (p *Pipe) Reset() {
 
 func (p *Pipe) send(c chunk) {
 	c.due = p.world.now + p.world.around(p.world.Latency) + p.From.Machine.Delay + p.world.roundTrip(p.From.Machine, p.To.Machine)/2
+	c.due += between(p.From.Machine, p.To.Machine).carry(2+len(c.data)/packet, p.world.now) // One packet is the acknowledgement.
 	loss := max(p.From.Machine.Loss, p.To.Machine.Loss)
 	for wait := retransmission; loss > 0 && p.world.Chance(loss); wait *= 2 {
 		c.due += wait

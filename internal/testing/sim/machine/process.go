@@ -31,6 +31,12 @@ type Machine struct {
 	// Delay is added to all that it sends. Loss is the share of its packets, sent or received, that are lost.
 	Delay time.Duration
 	Loss  float64
+	// Uplink, if set, lies between it and every machine that has another or none.
+	Uplink *Bottleneck
+	// Reached, if set, is called between TCP's handshake through the uplink and TLS's, as a real dialer tells its client. It may end the dial.
+	Reached func(context.Context) bool
+	// Dials counts those that its processes have begun.
+	Dials int
 	// NoUDP makes it a machine behind a proxy, which knows that it has no datagrams. BlocksUDP is a firewall that drops them silently.
 	NoUDP, BlocksUDP bool
 	// LargestDatagram, unless it is 0, is the most that passes to or from it. Longer ones vanish.
