@@ -75,7 +75,8 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [a-crowd-on-a-full-network](a-crowd-on-a-full-network.md): How a returning fleet took a cluster down by its own retries, and what makes it back off.
 - [deep-queues](deep-queues.md): Why a fleet kept a network with deep queues full, and how its clients now slow down.
 - [starved-fleets](starved-fleets.md): Why a fleet with tickets collapsed on starved nodes, and why its dials now stand by.
-- [pacing-tries](pacing-tries.md): How a client that is cut off spends 100 tries.
+- [pacing-tries](pacing-tries.md): How a client of 0.6 that is cut off spends 100 tries.
+- [one-bucket](one-bucket.md): One rule for all of a client's tries, and why a large fleet has only one quick one.
 - [moving-to-the-leader](moving-to-the-leader.md): How clients move to their leaders without swamping them.
 - [reconnect-storm](reconnect-storm.md): Handshakes beside live traffic, in the first release.
 - [handshake-limiter](handshake-limiter.md): Letting a crowd of clients reconnect.

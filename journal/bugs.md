@@ -399,14 +399,14 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [client-returns-to-useless-node](bugs/client-returns-to-useless-node.md): A client kept coming back to a node that could not serve.
 - [commands-miss-new-nodes-and-renewals](bugs/commands-miss-new-nodes-and-renewals.md): An appliance that only ran commands missed new nodes and renewals, and was locked out.
 - [concurrent-slow-puts-starve](bugs/concurrent-slow-puts-starve.md): Several Puts that share a slow link starve.
-- [crowd-keeps-network-full](bugs/crowd-keeps-network-full.md) (open): A crowd that needs seconds of a narrow network keeps it full.
+- [crowd-keeps-network-full](bugs/crowd-keeps-network-full.md): A crowd that needs seconds of a narrow network keeps it full.
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
 - [emergency-rotation-costs-every-client-a-handshake](bugs/emergency-rotation-costs-every-client-a-handshake.md) (open): An emergency rotation costs every client a handshake.
 - [fallback-waits-for-tcp](bugs/fallback-waits-for-tcp.md): A client that has gone over to TLS waits for TCP, although UDP passes again.
 - [fetching-node-ends-watches](bugs/fetching-node-ends-watches.md): A node that waited for `restore --fetch` ended every watch and call that reached it.
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
-- [long-cut-heals-slowly](bugs/long-cut-heals-slowly.md) (open): After a cut of over 125 s, callers in doubt wait up to 8 s for their verdicts.
+- [long-cut-heals-slowly](bugs/long-cut-heals-slowly.md): After a cut of over 125 s, callers in doubt wait up to 8 s for their verdicts.
 - [lossy-link-is-taken-for-a-full-network](bugs/lossy-link-is-taken-for-a-full-network.md): A client on a lossy link takes that for a full network.
 - [lost-parts-cause-no-fallback](bugs/lost-parts-cause-no-fallback.md): A path that passes probes and drops parts keeps its client on datagrams.
 - [many-updates-collapse](bugs/many-updates-collapse.md): Many `Update`s of one client on one object fall to a few commits a second.
@@ -414,7 +414,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [overdue-write-probes-without-a-ticket](bugs/overdue-write-probes-without-a-ticket.md): An overdue write at the gate crashed a client whose ticket had gone.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [prepare-seals-under-retired-key](bugs/prepare-seals-under-retired-key.md): `Session.Prepare` sealed under a key that an emergency had already retired.
-- [probes-fill-a-thin-line](bugs/probes-fill-a-thin-line.md) (open): On a thin line with a deep buffer, clients' probes keep the line full.
+- [probes-fill-a-thin-line](bugs/probes-fill-a-thin-line.md): On a thin line with a deep buffer, clients' probes keep the line full.
 - [quick-replacement-strands-idle-clients](bugs/quick-replacement-strands-idle-clients.md): An idle client loses a cluster whose nodes are all replaced quickly.
 - [refused-dial-lengthens-first-wait](bugs/refused-dial-lengthens-first-wait.md): A refused dial made a new client wait over a second for a node that hangs.
 - [resealed-attempt-waits-for-itself](bugs/resealed-attempt-waits-for-itself.md): After a rotation, a large commit on a thin link waited for its own next attempt.
@@ -422,9 +422,9 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [rewrite-loses-opens](bugs/rewrite-loses-opens.md): A busy client's rewrite of its log lost the `Open`s that it made meanwhile.
 - [running-clients-ignore-new-addresses](bugs/running-clients-ignore-new-addresses.md): A running client never took up its profile's new addresses.
 - [short-deadlines-never-fail-over](bugs/short-deadlines-never-fail-over.md): A client with short deadlines never left a node that could not reach its leader.
-- [short-timeout-never-leaves-blocked-udp](bugs/short-timeout-never-leaves-blocked-udp.md) (open): Once UDP is blocked, a command with a short time-out fails for the rest of its ticket's life.
+- [short-timeout-never-leaves-blocked-udp](bugs/short-timeout-never-leaves-blocked-udp.md): Once UDP is blocked, a command with a short time-out fails for the rest of its ticket's life.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
-- [stall-before-a-cut-delays-the-heal](bugs/stall-before-a-cut-delays-the-heal.md) (open): A short stall in the minute before a cut makes callers wait up to 17 s after the heal.
+- [stall-before-a-cut-delays-the-heal](bugs/stall-before-a-cut-delays-the-heal.md): A short stall in the minute before a cut makes callers wait up to 17 s after the heal.
 - [status-blames-healthy-nodes](bugs/status-blames-healthy-nodes.md): With one node shut out for its release, status blamed the others or exited 0.
 - [time-out-forgets-the-refusal](bugs/time-out-forgets-the-refusal.md): A call that timed out in the middle of a try forgot why it had been refused.
 - [writer-queues-behind-dead-calls](bugs/writer-queues-behind-dead-calls.md): A writer queued behind its own cancelled calls.
@@ -771,6 +771,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/daemon`
 
+- [longest-rounds-with-idle-cores](bugs/longest-rounds-with-idle-cores.md): A node with a quarter of its cores idle chose its longest rounds.
 - [old-node-renews-without-a-right](bugs/old-node-renews-without-a-right.md): A pipeline lost its right to plan rollouts if a node of 0.5 renewed it.
 - [wiped-node-exits-on-full-disk](bugs/wiped-node-exits-on-full-disk.md): A wiped node exited if its disk was full as it started.
 

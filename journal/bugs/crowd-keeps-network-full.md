@@ -1,6 +1,6 @@
 # A crowd that needs seconds of a narrow network keeps it full
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `path.review` probes after 200 ms, probes another node after 400, and dials after 700. All that is sent before any pong can tell of the queue, and each pong earns six more tries. If the servers share that queue, [shards also lose their leaders](returning-fleet-fills-the-network.md).
 
-**To try.** Send no probes, pay for all tries from one bucket, and let an idle client start with an empty one. With a prototype of that, all had their verdicts, with a p99 of 4.3 to 5.2 s.
+**Fix.** Every try comes from [one bucket](../one-bucket.md), which no pong fills, and which a late answer empties. An idle client of a fleet of over 200 has one quick try, unless the network's rate is stated. That costs such a client about 4 s, once, if UDP becomes blocked.
 
-**Test.** `scenario.TestACrowdGetsThroughANarrowNetwork` is expected to fail, and passed with that prototype. 99% must have a verdict within 20 s. Only the clients' own packets wait in its line, so its crowd needs 5 s of that. One that needs 3 s gets through.
+**Test.** `scenario.TestACrowdGetsThroughANarrowNetwork`, and `TestACrowdThatFillsTheServersOwnNetworkIsServed`, in which the shard also loses its leader. The first now has a cluster that counts its fleet, as real ones do.

@@ -1,6 +1,6 @@
 # After a cut of over 125 s, callers in doubt wait up to 8 s for their verdicts
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `link/pace.go` spends 91 of its 100 tries in the first 125 s, [to fit two targets](../pacing-tries.md). Dials were meant to span the later gaps, but TCP doubles the time between its SYNs.
 
-**To try.** Try once in each gap, however long the cut has lasted, and after the first minute with one small datagram. That gives up the limit of 100 tries in five minutes.
+**Fix.** [One bucket](../one-bucket.md) gives one small try in each gap, however long the cut has lasted. The limit of 100 tries in five minutes is gone.
 
-**Test.** `scenario.TestACallerInDoubtSoonNoticesTheEndOfALongCut` is expected to fail. It allows 2 s, which the short cuts meet. Its dials double their waits, unlike the simulator's own.
+**Test.** `scenario.TestACallerInDoubtSoonNoticesTheEndOfALongCut` allows 2 s, after cuts of 20 s to 17 minutes. `TestAClientThatIsCutOffMakesOneSmallTryInEachGapHoweverOftenItCalls` bounds the tries and their size.

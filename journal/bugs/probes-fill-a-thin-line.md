@@ -1,6 +1,6 @@
 # On a thin line with a deep buffer, clients' probes keep the line full
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The waits in `link/path.go` allow for the round trip, but not for the time to send a call. A probe has as many full datagrams as its call, and each pong sends the call again. A client backs off only if the node says that many clients have met silence, so never from a queue of its own.
 
-**To try.** Pay for every probe and copy from one bucket. A prototype of that passed the test of one program, but not that of the shared line. Copies may have to be small, or late calls go over TLS, which paces itself.
+**Fix.** A probe is a small ping that names the calls. A line delivers it behind them, so a call is sent again only once a pong has shown it to be lost. A late answer empties the bucket, whoever has made the queue. See [one-bucket](../one-bucket.md).
 
-**Test.** `scenario.TestASharedLineRecoversFromAShortCut` and `scenario.TestAThinLineLeavesNoWriteInDoubt` are expected to fail. Each first passes over TLS.
+**Test.** `scenario.TestASharedLineRecoversFromAShortCut` and `scenario.TestAThinLineLeavesNoWriteInDoubt`.

@@ -1,6 +1,6 @@
 # Once UDP is blocked, a command with a short time-out fails for the rest of its ticket's life
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A ticket is saved as not proven only after a fallback, which needs TLS to have answered in the same process. A run that ends while its probes are unanswered saves nothing, so the next starts from a proven path again.
 
-**To try.** Have `closeDatagrams` save the ticket as not proven if a probe is unanswered. That must not bring a handshake from every command that times out in an overload.
+**Fix.** A process that ends amid a silence saves that with its ticket, and the next one starts at another node. After two such processes the path is unproven, so the third dials. A node's word that it is behind is no silence.
 
-**Test.** `scenario.TestShortRunsLeaveUDPOnceItIsBlocked` is expected to fail. One of ten runs must succeed.
+**Test.** `scenario.TestShortRunsLeaveUDPOnceItIsBlocked`.

@@ -1,6 +1,6 @@
 # A short stall in the minute before a cut makes callers wait up to 17 s after the heal
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of 0.6.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Probes wait in a stalled node's socket. `backlog.ponged` takes their late pongs for a deep queue in the network, and remembers that for a minute. Each probe that the cut loses then doubles the estimate, and the gaps between tries follow it.
 
-**To try.** Delete the guesses at congestion, and pay for every try from one bucket. With a prototype of that, nobody waited over 3 s in six runs.
+**Fix.** The guesses are deleted. Each reply says how long its node has held the request, so a stall is no longer taken for a queue in the network, and silence never lengthens a gap. See [one-bucket](../one-bucket.md).
 
-**Test.** `scenario.TestAnEarlierStallDoesNotDelayTheVerdictsAfterACut` is expected to fail. It allows 2 s, which the same cut meets without the stall.
+**Test.** `scenario.TestAnEarlierStallDoesNotDelayTheVerdictsAfterACut` allows 2 s.

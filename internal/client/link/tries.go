@@ -32,7 +32,7 @@ type tries struct {
 // silence is what has been tried in one.
 type silence struct {
 	dials, probes int  // The second is of the probes since the last dial.
-	dialsAtOnce   bool // The bucket still had a try when the path went dark.
+	dialsAtOnce   bool // The first dial need not wait for more probes.
 	unrouted      bool // The last try was a probe that found no route.
 	refusals      int
 	refusers      []string // These addresses have refused a try.
@@ -166,8 +166,10 @@ func (t *tries) served(now time.Duration) {
 // answered says that a node has been heard, so that the next silence begins with its first turn.
 func (t *tries) answered() { t.silence = silence{} }
 
-// wentDark says that both quick probes have had no answer.
-func (t *tries) wentDark(now time.Duration) { t.dialsAtOnce = now >= t.readyAt() }
+// wentDark says that the quick probes have had no answer. Resent says that a pong has passed before, and the call has not.
+func (t *tries) wentDark(resent bool, now time.Duration) {
+	t.dialsAtOnce = now >= t.readyAt() || resent && t.depth() > 0
+}
 
 // retry pays for sending a refused call again, and returns from when that may be. Last is the result for its previous refusal, or 0.
 // Calls that are refused together share a try. With the full depth, so do one call's first quick retries.
