@@ -37,7 +37,7 @@ These are counts from the simulator. A node takes 0.1 ms to read a packet, and 0
 | 4 s at 9,000 a second | 36,000 | 5,036 | 1,647 |
 | The same over TLS | 36,000 | 6,164 | 4,099 |
 
-So [a sudden onset](bugs/overload-onset-leaves-writes-in-doubt.md) still leaves writes in doubt.
+So [a sudden onset](bugs/overload-onset-leaves-writes-in-doubt.md) still leaves writes in doubt. Nodes that serve only 200 packets a second over TLS also left up to 2.6% unknown after it, over eight seeds. At 500 a second, ten seeds left under 0.1%.
 
 ## Wrong guesses
 

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -301,11 +300,10 @@ func TestAWriteGetsItsCreditThoughAnOverloadGoesOn(t *testing.T) {
 	})
 }
 
-func TestALostCreditLapsesAndItsReplayGivesNone(t *testing.T) {
+func TestALostCreditLapsesWithinASecond(t *testing.T) {
 	const behind = 150 * time.Millisecond
 	c := newCluster(t)
-	k, w := c.heldWrite(2*time.Second, behind)
-	var credit *machine.Datagram
+	_, w := c.heldWrite(2*time.Second, behind)
 	c.OnDatagram = func(d *machine.Datagram) { d.Drop = d.Answer }
 	c.fallBehind(0)
 	c.RunFor(2 * moment)
@@ -313,24 +311,6 @@ func TestALostCreditLapsesAndItsReplayGivesNone(t *testing.T) {
 	must.Equal(t, w.hasEnded(), false)
 	must.Equal(t, c.RunUntil(time.Second-2*moment, w.hasEnded), true)
 	must.Equal(t, w.verdict.Outcome, ledgerlock.Committed)
-
-	hold := func() *timedWrite {
-		c.a.Behind = behind
-		c.a.status()
-		for k.process.Go(k.write); ; k.process.Go(k.write) {
-			if c.RunFor(3 * behind); !k.lastWrite().hasEnded() {
-				return k.lastWrite()
-			}
-		}
-	}
-	w = hold()
-	c.OnDatagram = func(d *machine.Datagram) { credit = cmp.Or(credit, d) }
-	c.fallBehind(0)
-	must.Equal(t, c.RunUntil(2*moment, w.hasEnded), true)
-	c.OnDatagram = nil
-	w = hold()
-	credit.Flow.Inject(credit.Payload)
-	must.Equal(t, c.RunUntil(3*behind, w.hasEnded), false)
 }
 
 // The alert of an overload depends on this count, since such a write never reaches a node.

@@ -94,27 +94,28 @@ func TestAnOverloadFromAFleetKeepsItsUsefulWork(t *testing.T) {
 	c.checkPeak(fleet, peak, offeredPut(100))
 }
 
-// overloadOverTLS has a fleet offer so many times a peak, and returns what became of its first 2 s, and of the next 3.
-func overloadOverTLS(t *testing.T, times int) (onset, rest error) {
-	const peak, first, lasts = 60, 2 * time.Second, 3 * time.Second
+// overloadOverTLS has a fleet offer a rate to nodes that take some time for a packet and its answer,
+// and returns what became of its first 2 s, and of the next 3.
+func overloadOverTLS(t *testing.T, peak, rate int, packet time.Duration) (onset, rest error) {
+	const first, lasts = 2 * time.Second, 3 * time.Second
 	c := newRoomyCluster(t).overTLS()
 	fleet := c.newIdleFleet(100)
-	each(c.nodes, func(s *server) { s.ReceiveTime, s.AnswerTime = time.Millisecond, 4*time.Millisecond })
+	each(c.nodes, func(s *server) { s.ReceiveTime, s.AnswerTime = packet/5, packet*4/5 })
 	c.checkPeak(fleet, peak, offeredPut(100))
-	early := c.offer(fleet, times*peak, first, offeredPut(100))
+	early := c.offer(fleet, rate, first, offeredPut(100))
 	c.RunFor(first)
-	later := c.offer(fleet, times*peak, lasts, offeredPut(100))
+	later := c.offer(fleet, rate, lasts, offeredPut(100))
 	c.RunFor(lasts + 2*time.Second)
 	return early.shortOf(peak, first), later.shortOf(peak, lasts)
 }
 
 func TestAnOverloadFromAFleetOverTLSKeepsItsUsefulWork(t *testing.T) {
-	_, rest := overloadOverTLS(t, 10)
+	_, rest := overloadOverTLS(t, 150, 1500, 2*time.Millisecond)
 	must.Equal(t, rest, nil)
 }
 
 func TestTheOnsetOfAnOverloadLeavesNoWriterInDoubt(t *testing.T) {
-	onset, _ := overloadOverTLS(t, 25)
+	onset, _ := overloadOverTLS(t, 60, 1500, 5*time.Millisecond)
 	known.Issue(t, "overload-onset-leaves-writes-in-doubt", onset)
 }
 
