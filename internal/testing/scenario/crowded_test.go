@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func TestSlowNodeKeepsItsClientsWhileItsPeersAreCrowded(t *testing.T) {
@@ -48,6 +49,14 @@ func TestStatusComesInTheTimeAskedForAlthoughTimeOutsAreStretched(t *testing.T) 
 	c := newRoomyCluster(t)
 	each(c.nodes, func(s *server) { s.Delay = 300 * time.Millisecond })
 	c.RunFor(20 * time.Second)
+	dialedAt := c.Now()
+	c.OnConnect = func(p *machine.Pipe) {
+		if p.From == c.a.process && p.To == c.c.process {
+			dialedAt = c.Now()
+		}
+	}
+	// A test of the link that was under way already could end in time.
+	must.Equal(t, c.RunUntil(time.Minute, func() bool { return c.Now()-dialedAt > 3*time.Second }), true)
 	c.c.process.Pause()
 	began := c.Now()
 	call := &pb.ClusterStatusCall{TestLinks: true, WithinMs: 4000}

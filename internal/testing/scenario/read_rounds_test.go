@@ -44,7 +44,7 @@ func TestSupersededLeaderAnswersNoRead(t *testing.T) {
 	c.b.part(c.c, clone)
 	clone.start()
 	c.RunFor(patience)
-	c.ends(c.newClientAt(c.c).put("v2"), "v2")
+	c.ends(c.newConfinedClient(applianceID, c.c).put("v2"), "v2")
 	release()
 	c.RunFor(patience)
 	if read.reply != nil && read.statement().Kind != 0 {
