@@ -51,4 +51,4 @@ No run lasted until the backup was done, since that waits for the split. The pri
 
 - A step of collection is charged as a whole, and not paced within. The next checkpoint waits for it, so slowing it would hold up commits.
 - The share knows nothing of the network. Only the old cap of 96 MiB/s leaves room on a slow one, and repairs don't have it.
-- Deleting a large store is not paced.
+- Deleting a large store was not paced. [It now is](growing-under-load.md).

@@ -107,7 +107,7 @@ The earlier figure of 5.1 kB is what the nodes alone wrote, and that is now abou
 | The total, over what three nodes would hold | 1.3 | 1.03, and 1.16 when the load ended |
 | p99 of the whole window, ms | 50 | 24 |
 
-The cluster was balanced after 32 s. Two seconds at the end of the splits had a p99 of 112 and 81 ms, which we did not trace. The nodes wrote 24 GB meanwhile, to end with 9.
+The cluster was balanced after 32 s. Two seconds at the end of the splits had a p99 of 112 and 81 ms, which [we traced later](growing-under-load.md). The nodes wrote 24 GB meanwhile, to end with 9.
 
 `NODES=1 DURATION_S=40 benchmarks/memory.sh --objects 200000`, with cgo and on eight cores, peaked at 1,226 MiB with 8.6 GiB of data. With `RETENTION=10s` and `--size 100` it peaked at 1,402.
 That load had reached 1,551 MiB on another machine, above the manual's 1,536, so we had first cut the heap's budget by 128 MiB.

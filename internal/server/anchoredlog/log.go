@@ -32,6 +32,8 @@ type Log struct {
 	WAL   *wal.Log
 	Pace  *host.Pace
 	queue *host.Mailbox[*Write]
+	// urgent ends the rest between two syncs.
+	urgent host.Signal
 	// Guard, unless it is nil, is given the Others of a batch, and must call write. It is set before Run.
 	Guard func(others [][]byte, write func() error) error
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
@@ -58,6 +60,7 @@ type Write struct {
 	Done      func(*Write)      // Done is called once the write is durable, in the order of submission.
 	Responses []*raftpb.Message // Raft may send these once the write is durable. They belong to the replica.
 	Relays    []*pb.Relay       // These are the responses that also go through the anchors.
+	Urgent    bool              // A group serves nobody until the write is durable, so it waits for no round.
 	submitted time.Duration
 	syncBegan time.Duration
 	counter   uint64 // This is the counter of the record that holds the write's promise. It is 0 before the fsync.
@@ -65,7 +68,7 @@ type Write struct {
 
 // New wraps a write-ahead log.
 func New(rt host.Runtime, w *wal.Log, pace *host.Pace) *Log {
-	return &Log{Pace: pace, rt: rt, WAL: w, queue: host.NewMailbox[*Write](rt)}
+	return &Log{Pace: pace, rt: rt, WAL: w, queue: host.NewMailbox[*Write](rt), urgent: rt.NewSignal()}
 }
 
 // Submit queues a write. Its promise gets its stamp here, and belongs to the log from now on.
@@ -77,6 +80,9 @@ func (l *Log) Submit(w *Write) {
 	l.outstanding = append(l.outstanding, w)
 	l.noteOldest()
 	l.queue.Put(w)
+	if w.Urgent {
+		l.urgent.Notify()
+	}
 }
 
 func entryBytes(records ...*wal.Record) (total int64) {
@@ -136,7 +142,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		took := l.rt.Elapsed() - started
 		l.Syncs.Observe(took)
 		if rest := max(l.Pace.SyncRest(took), spaced-took); rest > 0 {
-			host.Sleep(ctx, l.rt, rest)
+			l.urgent.Wait(ctx, rest)
 		}
 		clear(records)
 	}

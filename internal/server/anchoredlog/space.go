@@ -140,3 +140,9 @@ func (l *Log) NoteDiskAndInodes(size, free, ballast int64, inodes Inodes) {
 	l.latest.Store(d)
 	l.WAL.LimitSegments(d.Batch() / 2)
 }
+
+// NeedsSpace reports whether the disk has less than another reserve to spare, so that commits may soon wait for whatever can be deleted.
+func (l *Log) NeedsSpace() bool {
+	disk := l.Disk()
+	return disk.Spare() < disk.Reserve
+}

@@ -287,3 +287,21 @@ func TestAMoveThatHasRunOutOfRoomIsNotRepeated(t *testing.T) {
 	must.Equal(t, steps > 0, true)
 	must.Equal(t, plan(10<<20) != nil, true) // A retention has made the shards smaller.
 }
+
+func TestSplitsTakeAThirdOfTheHashesAtATimeUnlessOneIsStuck(t *testing.T) {
+	c := newCluster(9, 3, 1)
+	c.converge(t)
+	c.Settings.SplitWithGrowth = true
+	begin := func() (unborn []*pb.ShardInfo) {
+		for change := c.plan(); change != nil; change = c.plan() {
+			must.Do(c.change(change))
+		}
+		return slices.DeleteFunc(slices.Clone(c.Shards), func(s *pb.ShardInfo) bool { return !s.Unborn })
+	}
+	first := begin()
+	must.Equal(t, len(first), 1)
+	for _, m := range first[0].Members[1:] {
+		c.health[m.Node] = control.Silent
+	}
+	must.Equal(t, len(begin()), 2)
+}

@@ -69,6 +69,8 @@ type Host struct {
 	joined     atomic.Bool  // This is set once the node has joined its anchors and started its replicas.
 	shares     atomic.Int64 // The node's memory is divided among this many replicas.
 	seeding    atomic.Bool  // This is set while an admin sends a backup.
+	// segmentsFreed says that the log has segments to delete (deletion.go).
+	segmentsFreed host.Signal
 	// anchoredAtStart is the version of the map that the anchors held when the node joined them.
 	anchoredAtStart atomic.Uint64
 	lastLogged      atomic.Uint32 // This is the highest shard that the log had at the start.
@@ -91,6 +93,7 @@ func New(c Config) *Host {
 	return &Host{
 		Config: c, background: background.NewShare(c.Runtime, c.Election, c.Log.WriteTime), planting: host.NewSemaphore(c.Runtime, storesAtOnce),
 		learned: c.Runtime.NewSignal(), checkAsked: c.Runtime.NewSignal(), salvage: salvage{sought: c.Runtime.NewSignal()}, keeper: c.WAL.Guard(),
+		segmentsFreed: c.Runtime.NewSignal(),
 	}
 }
 
@@ -154,6 +157,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	clear(logs)
 	h.joined.Store(true)
 	h.evidence.Store(&pb.NodeEvidence{Incarnation: record.Version.Incarnation})
+	h.Goroutines.Go(h.deleteSegments)
 	h.Goroutines.Go(h.reviewLeftovers)
 	h.Goroutines.Go(h.reviewFullStores)
 	h.Goroutines.Go(h.reviewSplitOff)
@@ -176,7 +180,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 			anchored = m.Version
 		} else if h.undecided || h.leftovers.needSorting() {
 			h.discardStores(h.promises())
-			if err := h.WAL.Collect(); err != nil {
+			if err := h.collectLog(); err != nil {
 				return err
 			}
 		}
@@ -246,7 +250,7 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 		h.Logger.Warn("this node has been removed from the cluster, and can be switched off")
 	}
 	h.startReplicas(wanted, nil)
-	return h.WAL.Collect()
+	return h.collectLog()
 }
 
 // storesAtOnce is how many are opened, or filled from seeds, side by side. Either waits for many syncs, and a seed takes up to about 50 MB of memory.
@@ -307,7 +311,7 @@ func (h *Host) diskConfig(promise *pb.Promise) replica.Config {
 	return replica.Config{
 		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,
 		Background: h.background, Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Planting: h.planting, Ours: h.ours, LacksDate: h.lacksDate,
-		KnowsMap: h.knowsMap, StatusOf: h.statusOf, Map: h.Map,
+		KnowsMap: h.knowsMap, StatusOf: h.statusOf, Map: h.Map, CollectLog: h.collectLog,
 	}
 }
 

@@ -80,7 +80,7 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 
 // deleteStore deletes a store, and once that is durable, any note of its split.
 func (h *Host) deleteStore(name string) error {
-	if err := h.StoreFS.RemoveAll(h.StoreFS.PathJoin(h.StoreDir, name)); err != nil {
+	if err := h.deleteDir(h.StoreFS.PathJoin(h.StoreDir, name)); err != nil {
 		return err
 	}
 	if err := h.syncStoreDir(h.StoreDir); err != nil {

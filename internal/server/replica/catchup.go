@@ -139,7 +139,7 @@ func (c *catchUp) neededToCatchUp() bool {
 // A disk that has less than another reserve to spare keeps none for them.
 func (c *catchUp) keepSegments() (freed bool) {
 	slowest := c.slowestExpected()
-	if disk := c.Log.Disk(); slowest >= c.applied.Load() || disk.Spare() < disk.Reserve {
+	if slowest >= c.applied.Load() || c.Log.NeedsSpace() {
 		slowest = math.MaxUint64
 	}
 	freed = c.keeping && slowest > c.keptFor

@@ -28,6 +28,7 @@ type checkpointer struct {
 		Leader() uint32
 		advise(s *store.Store) bool
 		noteRetentionConfirmed(at time.Duration)
+		splitIsNear() bool
 		tidy(write func() error) error
 		keepUp(s *store.Store, step store.UpkeepStep) (upkept, error)
 	}
@@ -97,6 +98,7 @@ func (c *checkpointer) checkpointIfDue() {
 		c.catchUp.keepSegments()
 		write := c.state.Checkpoint()
 		c.inBackground(write)
+	case c.replica.splitIsNear() && !c.Log.NeedsSpace(): // The split's checkpoint would wait for any other step.
 	case c.mayKeepUp(now) && c.beginUpkeep():
 	case now >= c.nextCollect:
 		// A store follows a retention only once that is durable, and whoever has just set one may be waiting for the space.
@@ -151,7 +153,7 @@ func (r *Replica) tidy(write func() error) error {
 		return err
 	}
 	r.noteStored()
-	return r.Log.WAL.Collect()
+	return r.CollectLog()
 }
 
 func (c *checkpointer) checkpointed(done *checkpoint) error {
@@ -163,7 +165,7 @@ func (c *checkpointer) checkpointed(done *checkpoint) error {
 	c.nextCollect = c.elections(collectEvery)
 	if c.state.Collecting() {
 		rest := max(c.collection.Charge(background.Routine, done.took), done.took) // Its steps are long.
-		if disk := c.Log.Disk(); disk.Spare() < disk.Reserve {                     // Commits will soon wait for this very space.
+		if c.Log.NeedsSpace() {                                                    // Commits will soon wait for this very space.
 			rest = done.took
 		}
 		c.nextCollect = c.Runtime.Elapsed() + rest
@@ -193,7 +195,10 @@ func (r *Replica) CheckpointSoon() { r.put(event{flush: true}) }
 // flush waits a while for the store to take what has been applied, so that a transfer has few entries.
 func (r *Replica) flush(ctx context.Context) {
 	applied := r.applied.Load()
-	r.poll(ctx, func() bool { return r.store.Load().Stored().Index >= applied || !r.put(event{flush: true}) })
+	r.poll(ctx, func() bool {
+		s := r.store.Load()
+		return s.Stored().Index >= applied || s.Checkpointing() < applied && !r.put(event{flush: true})
+	})
 }
 
 // unstoredAfter is the weight of the entries after an index that only the log has.

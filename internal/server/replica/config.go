@@ -51,6 +51,8 @@ type Config struct {
 	Health *health.Judge
 	// Background is the node's share for copies, scrubs and collection.
 	Background *background.Share
+	// CollectLog has the segments that nobody needs deleted, though perhaps not all at once.
+	CollectLog func() error
 	// Planting bounds the seeds that the node takes in at a time.
 	Planting *host.Semaphore
 	// Machine opens the state machine, each time that the replica joins its group.
@@ -99,7 +101,7 @@ func (e *env) elections(n int) time.Duration {
 // poll waits for a condition, for up to an election time-out.
 func (e *env) poll(ctx context.Context, done func() bool) {
 	for end := e.Runtime.Elapsed() + e.ElectionTimeout; !done() && e.Runtime.Elapsed() < end; {
-		if !host.Sleep(ctx, e.Runtime, e.ElectionTimeout/100) {
+		if !host.Sleep(ctx, e.Runtime, e.ElectionTimeout/300) {
 			return
 		}
 	}

@@ -171,8 +171,8 @@ func (r *Replica) prepareCut(ctx context.Context, request *pb.TransferRequest) e
 	if child := request.Heir; child == nil {
 		// A group in an older term would never make a log that the asker may adopt.
 		r.put(event{promisedTerm: request.Promise.GetTerm()})
-	} else if request.Ready {
-		r.poll(ctx, func() bool { return r.store.Load().HasSplitSnapshot(child.Id) })
+	} else if request.Ready && r.awaitSplit(ctx, child.Id) {
+		return nil
 	}
 	if request.Unhurried || request.Heir != nil || request.Progress != nil && request.Progress.Patch == nil || r.unstoredAfter(request.Applied) >= smallRound {
 		r.flush(ctx)

@@ -84,6 +84,26 @@ func (r *repairer) inheritOnce(ctx context.Context, node uint32, request *pb.Tra
 	return err
 }
 
+// awaitSplit holds a ready child's request for a while, and reports whether the split has come, and a cut would have it.
+func (r *Replica) awaitSplit(ctx context.Context, child uint32) bool {
+	r.readyChildren.Add(1)
+	defer r.readyChildren.Add(-1)
+	r.poll(ctx, func() bool { return r.store.Load().HasSplitSnapshot(child) })
+	if !r.store.Load().HasSplitSnapshot(child) {
+		return false
+	}
+	split := r.applied.Load() + 1 // Its entry may still be being applied.
+	r.poll(ctx, func() bool {
+		s := r.store.Load()
+		return s.CutsSplitSnapshot(child) || s.Checkpointing() < split && !r.put(event{flush: true})
+	})
+	return r.store.Load().CutsSplitSnapshot(child)
+}
+
+// splitIsNear reports whether a child's replica is waiting here for the split. It is false between two of its rounds,
+// so a split that never comes holds nothing off for good.
+func (r *Replica) splitIsNear() bool { return r.readyChildren.Load() > 0 }
+
 // parents lists the nodes to inherit from. A child is made on its parent's nodes.
 func (r *repairer) parents() (nodes []uint32) {
 	if !r.replica.uninitialized() || r.replica.newcomer() {

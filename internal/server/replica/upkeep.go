@@ -67,7 +67,7 @@ func (r *Replica) keepUp(s *store.Store, step store.UpkeepStep) (upkept, error) 
 	damaged, advanced, err := step()
 	r.Scrubber.Note(s, err, false)
 	r.Scrubber.Found(damaged)
-	return upkept{advanced, err != nil}, r.Log.WAL.Collect()
+	return upkept{advanced, err != nil}, r.CollectLog()
 }
 
 // note takes the outcome of a step.

@@ -21,6 +21,7 @@ type logWriter struct {
 		anchoredPromise() *pb.Promise
 		currentPromise() *pb.Promise
 		noteAnchored(w *anchoredlog.Write)
+		splitIsNear() bool
 	}
 	throttle   interface{ noteEntries(entries []*raftpb.Entry) }
 	space      interface{ tellSpace(message *raftpb.Message) }
@@ -54,8 +55,8 @@ func (w *logWriter) take(message *raftpb.Message) {
 	case message.GetTo() == raft.None: // It answers the heartbeat of hearChanges.
 	case message.GetType() == raftpb.MsgPreVote:
 		w.send(message)
-	case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !w.probing:
-		// It only tells of the commit index, which can wait for the next entry or heartbeat.
+	case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !w.probing && !w.replica.splitIsNear():
+		// It only tells of the commit index, which can wait for the next entry or heartbeat. A split's new shard waits for it, though.
 	default:
 		w.hold(message)
 	}
@@ -84,6 +85,7 @@ func (w *logWriter) persist(message *raftpb.Message) {
 		state = hardState{message.GetTerm(), message.GetVote(), message.GetCommit()}
 	}
 	message.Responses = withoutEarlierAcks(message.Responses, state.term)
+	_, last := w.tail.end()
 	w.tail.append(state, message.Entries)
 	w.throttle.noteEntries(message.Entries)
 	switch {
@@ -93,6 +95,7 @@ func (w *logWriter) persist(message *raftpb.Message) {
 			Relays:    w.relaysOf(message.Responses...),
 			Responses: message.Responses, Done: func(write *anchoredlog.Write) { w.inbox.Put(event{anchored: write}) },
 		}
+		write.Urgent = last.Term != state.term // It is a vote, or has a new leader's first entry.
 		write.IDCeiling, write.Others = survey(message.Entries, &w.decoded)
 		w.writes = append(w.writes, write)
 		w.Log.Submit(write)

@@ -29,7 +29,11 @@ func TestASplitWaitsForMostReplicasAndAWhileForTheRest(t *testing.T) {
 		must.Equal(t, waits(0), false)
 
 		r.Sleep(readyFor * r.Election)
-		must.Equal(t, fmt.Sprint(waits(0), waits(1), waits(2)), "true true false")
+		must.Equal(t, fmt.Sprint(waits(0), waits(1), waits(2)), "true true true")
+		quickly := func(member int) bool {
+			return parent.splitNotReady(&pb.Split{Child: 2, Ready: members[member].Replica})
+		}
+		must.Equal(t, fmt.Sprint(quickly(0), quickly(1)), "true false")
 	})
 }
 

@@ -20,6 +20,10 @@ import (
 // A replica counts as ready for readyFor election time-outs, and most of them wait for the rest for stragglersGet.
 const readyFor, stragglersGet = 4, 8
 
+// After each report a replica waits an election time-out for the split, and then copies another round. A split that came during that round
+// would keep its callers waiting for two. So it comes when all have just reported, unless that takes as long as stragglers get.
+func justReported(age, election time.Duration) bool { return age < election*3/4 }
+
 // readiness is what a parent's leader knows of its child's replicas.
 type readiness struct {
 	mu       sync.Mutex
@@ -41,7 +45,7 @@ func (g *Shard) splitNotReady(split *pb.Split) bool {
 		return false
 	}
 	s, r := g.set, &g.readiness
-	now, ready := s.Runtime.Elapsed(), 0
+	now, ready, idle := s.Runtime.Elapsed(), 0, 0
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	heard := map[uint64]time.Duration{}
@@ -55,6 +59,9 @@ func (g *Shard) splitNotReady(split *pb.Split) bool {
 			heard[m.Replica] = at
 			ready++
 		}
+		if ok && justReported(now-at, s.Election) {
+			idle++
+		}
 	}
 	if r.heard = heard; 2*ready <= len(members) {
 		if r.waitsFor != split.Child { // Otherwise a replica whose reports are far apart would restart the wait for ever.
@@ -65,7 +72,7 @@ func (g *Shard) splitNotReady(split *pb.Split) bool {
 	if r.majority == 0 {
 		r.majority, r.waitsFor = now, split.Child
 	}
-	waits := ready < len(members) && now-r.majority < stragglersGet*s.Election
+	waits := idle < len(members) && now-r.majority < stragglersGet*s.Election
 	if !waits {
 		r.waitsFor = 0
 	}

@@ -30,6 +30,7 @@ func (s *Store) Checkpoint() (write func() error) {
 func (s *Store) save(t *memtable) error {
 	sizeHint := 32*t.records.count + 128*len(t.states)
 	values, summary := t.valueRows(), s.summary
+	s.changedHeads.note(t)
 	err := s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
 		if err := s.checkUncompacted(p); err != nil {
 			return err

@@ -111,6 +111,7 @@ func (im *Import) Finish(at Point) error {
 			return ErrBehind
 		}
 	}
+	im.store.changedHeads.forget()
 	err := im.store.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) error {
 		if err := im.gathered.write(p, b); err != nil {
 			return err

@@ -35,6 +35,13 @@ func (m *memtables) Stored() Point {
 	return m.stored
 }
 
+// Checkpointing is the last entry that a checkpoint has taken, whether or not that has ended.
+func (m *memtables) Checkpointing() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.active.after
+}
+
 // Holds reports whether a checkpoint has reached a chunk.
 func (m *memtables) Holds(chunk Chunk) bool { return chunk.Index() <= m.Stored().Index }
 

@@ -21,6 +21,8 @@ type Snapshot struct {
 	since    uint64
 	summary  summary
 	spans    []span // These are still to be read.
+	// heads names the objects to read before the spans, which then leave out all heads (changed_heads.go).
+	heads []string
 	// The rows with a position have been read up to these.
 	contents, records position
 	swept             position
@@ -91,6 +93,8 @@ func (s *Snapshot) Next(size int) ([]*pb.Transfer_Row, error) {
 			return err
 		case s.records < end:
 			return s.nextRecords(&f, end)
+		case len(s.heads) > 0:
+			return s.nextHeads(&f)
 		}
 		return s.nextNamed(&f)
 	})

@@ -158,6 +158,13 @@ func (s *valueSet) HasSplitSnapshot(child uint32) bool {
 	return data != nil
 }
 
+// CutsSplitSnapshot reports whether a cut would now have that split. The checkpoint that writes it need not be durable yet:
+// its entries are committed, so the store would come to the same rows after a crash.
+func (s *valueSet) CutsSplitSnapshot(child uint32) bool {
+	data, _ := s.storedValue(splitSnapshotName(child)) // The cut finds any error.
+	return data != nil
+}
+
 // ErrSpent means that a parent no longer answers for its child's rows.
 var ErrSpent = errors.New("the split is over")
 
@@ -196,6 +203,7 @@ func (s *Store) Cut(since uint64, child *pb.ShardInfo) (*Cut, error) {
 	}
 	if child != nil {
 		c.first, c.last = child.First, child.Last
+		c.skipUnchangedHeads()
 	}
 	if c.SplitSnapshot != nil {
 		c.Point = Point{c.SplitSnapshot.Index, c.SplitSnapshot.Term}

@@ -31,6 +31,8 @@ type Store struct {
 	merging  merging  // merge.go keeps the tables few.
 	purging  purging  // purge.go removes earlier versions of the values.
 
+	changedHeads changedHeads // changed_heads.go shortens the last rounds of a split.
+
 	db       *db
 	log      *wal.Pins
 	config   Config // This is what it was opened with.
@@ -86,6 +88,7 @@ func Open(c Config) (*Store, error) {
 
 // load forgets all that is in memory, and starts again from the last checkpoint, with no objects in the cache.
 func (s *Store) load() error {
+	s.changedHeads.forget()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.objects, s.active, s.frozen, s.spare, s.live = newCache(), newMemtable(s.seed), nil, nil, nil

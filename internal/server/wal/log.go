@@ -8,6 +8,7 @@ package wal
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -219,7 +220,13 @@ func (l *Log) Stored(shard uint32, index uint64) {
 }
 
 // Collect removes the segments that nobody needs.
-func (l *Log) Collect() (err error) {
+func (l *Log) Collect() error {
+	_, err := l.CollectSome(math.MaxInt)
+	return err
+}
+
+// CollectSome removes up to a number of those, the oldest first, and reports whether more are left.
+func (l *Log) CollectSome(limit int) (more bool, err error) {
 	var unused segmentSet
 	l.mu.Lock()
 	// Until this process has written, the newest intact segment may be any of them.
@@ -228,6 +235,9 @@ func (l *Log) Collect() (err error) {
 		for _, s := range l.unpinned.after(l.guarded()) {
 			if s == last || l.needed(s) || l.held(s) || l.kept(s) {
 				continue
+			}
+			if more = len(unused) == limit; more {
+				break
 			}
 			unused = append(unused, s)
 		}
@@ -241,7 +251,7 @@ func (l *Log) Collect() (err error) {
 			err = errors.Join(err, failure)
 		}
 	}
-	return err
+	return more, err
 }
 
 // Close releases the file. It is for the writer.

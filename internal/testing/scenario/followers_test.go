@@ -22,10 +22,15 @@ type load struct {
 }
 
 func (c *cluster) startLoad(count, size int, pause time.Duration) *load {
+	return c.startLoadAt("a", count, size, pause)
+}
+
+// startLoadAt gives the writers one address.
+func (c *cluster) startLoadAt(address string, count, size int, pause time.Duration) *load {
 	l := new(load)
 	for i := range count {
 		name := fmt.Sprint("writer-", i)
-		k := c.newClientOf([]string{"a"}, pki.Identity{Role: pki.Client, Name: name, Write: []string{name}}, c.NewDisk("state"))
+		k := c.newClientOf([]string{address}, pki.Identity{Role: pki.Client, Name: name, Write: []string{name}}, c.NewDisk("state"))
 		k.process.Go(func() {
 			for !l.stopped {
 				began := c.Now()

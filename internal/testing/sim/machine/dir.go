@@ -59,8 +59,15 @@ func (d dir) create(name string, direct int64) (host.File, error) {
 }
 
 func (d dir) Rename(from, to string) error { return d.move(move{from, to, d.disk.files[from]}) }
-func (d dir) Remove(name string) error     { return d.Rename(name, "") }
 func (d dir) List() ([]string, error)      { return d.disk.Names(), nil }
+
+func (d dir) Remove(name string) error {
+	err := d.Rename(name, "")
+	if err == nil {
+		d.disk.chargeRemoval()
+	}
+	return err
+}
 
 func (d dir) move(m move) error {
 	if d.process.dead {

@@ -33,6 +33,8 @@ type Disk struct {
 	// ReadRate bytes a second, and a sync waits behind them. Reads take no time while both are 0.
 	ReadTime time.Duration
 	ReadRate int
+	// RemoveTime is how long the disk is busy with each file that is removed. A sync waits behind that too.
+	RemoveTime time.Duration
 	// OnRead, if set, is told when each read that takes time begins.
 	OnRead func(at time.Duration)
 	// FailNext makes the next write or sync fail.

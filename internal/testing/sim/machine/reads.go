@@ -26,6 +26,14 @@ func (d *Disk) ChargeRead(size int) {
 	w.current.readsEnd = end + d.ReadTime
 }
 
+// chargeRemoval suspends the running task while the disk frees a file.
+func (d *Disk) chargeRemoval() {
+	if w := d.world; d.RemoveTime > 0 && w.current != nil {
+		d.readUntil = max(d.readUntil, w.taskTime()) + d.RemoveTime
+		w.wait(context.Background(), d.readUntil-w.taskTime())
+	}
+}
+
 // chargeWeakSector does suspend the task, so its store must not be swept or closed meanwhile.
 func (d *Disk) chargeWeakSector(read []byte) {
 	if w := d.world; d.WeakSector != nil && w.current != nil && bytes.Contains(read, d.WeakSector) {
