@@ -13,6 +13,8 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/listing"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
+	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -94,7 +96,10 @@ type fleetClient struct {
 }
 
 func (c *Client) fleet(idleTimeout time.Duration) fleet.Fleet {
-	return fleet.Fleet{Client: c.fleetCalls(), Runtime: c.rt, Identity: *c.newestRights(), Labels: c.pool.Labels, IdleTimeout: idleTimeout}
+	labels := func(ctx context.Context, prefix string, answered func()) (*label.Directory, error) {
+		return manage.Labels(ctx, c.pool, prefix, answered)
+	}
+	return fleet.Fleet{Client: c.fleetCalls(), Runtime: c.rt, Identity: *c.newestRights(), Labels: labels, IdleTimeout: idleTimeout}
 }
 
 func (c *Client) fleetCalls() fleetClient {

@@ -3,6 +3,7 @@ package ledgerlock
 import (
 	"context"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 )
 
@@ -19,10 +20,10 @@ var ErrNoMatch = label.ErrNoMatch
 // Labels returns the names that the register knows or that have labels, as of the call or later. It needs the control group,
 // and the profile of an admin, of an operator, or of a name that may plan rollouts.
 func (c *Client) Labels(ctx context.Context) (*LabelDirectory, error) {
-	return c.pool.Labels(ctx, "", nil)
+	return manage.Labels(ctx, c.pool, "", nil)
 }
 
 // RefreshLabels is Labels for a caller that has an earlier result, or nil. If that is still right, it is returned, and the call is cheap.
 func (c *Client) RefreshLabels(ctx context.Context, last *LabelDirectory) (*LabelDirectory, error) {
-	return c.pool.RefreshLabels(ctx, "", last, nil)
+	return manage.RefreshLabels(ctx, c.pool, "", last, nil)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -87,7 +88,7 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	if !loss.forName || c.told != nil {
 		return nil
 	}
-	answer, err := c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: loss.Epoch, ForMachine: true})
+	answer, err := manage.Acknowledge(ctx, c.pool, &pb.Acknowledge{Epoch: loss.Epoch, ForMachine: true})
 	if own := answer.GetToKeep(); own != nil {
 		return c.state.Acknowledgement(c.identity.Name).Keep(ctx, own.CloneVT())
 	}
@@ -97,9 +98,9 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 // AcknowledgeLosses acknowledges for every machine with this client's name, so none of them is told. The cluster keeps that.
 // It returns the epoch of the last loss, or 0 if there is none to acknowledge. A proof of a lost version still brings its own LossError.
 func (c *Client) AcknowledgeLosses(ctx context.Context) (epoch uint32, _ error) {
-	answer, err := c.pool.Acknowledge(ctx, new(pb.Acknowledge))
+	answer, err := manage.Acknowledge(ctx, c.pool, new(pb.Acknowledge))
 	if epoch = answer.GetLatest(); epoch > 0 {
-		_, err = c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: epoch})
+		_, err = manage.Acknowledge(ctx, c.pool, &pb.Acknowledge{Epoch: epoch})
 	}
 	return epoch, err
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -21,15 +22,15 @@ func (c *Client) AcknowledgeLossFor(ctx context.Context, names []string, progres
 	if progress == nil {
 		progress = func(int) {}
 	}
-	epoch, unknown, err := c.pool.AcknowledgeFor(ctx, names, progress)
+	epoch, unknown, err := manage.AcknowledgeFor(ctx, c.pool, names, progress)
 	return Acknowledgement{epoch, unknown}, err
 }
 
 // AcknowledgeLossForAll is AcknowledgeLossFor for every name, whether or not the register has it.
 func (c *Client) AcknowledgeLossForAll(ctx context.Context) (Acknowledgement, error) {
-	epoch, err := c.pool.LatestLoss(ctx)
+	epoch, err := manage.LatestLoss(ctx, c.pool)
 	if epoch > 0 {
-		_, err = c.pool.ChangeMap(ctx, &pb.MapChange{Values: []*pb.Value{pb.AcknowledgeForAll(epoch)}})
+		_, err = manage.ChangeMap(ctx, c.pool, &pb.MapChange{Values: []*pb.Value{pb.AcknowledgeForAll(epoch)}})
 	}
 	return Acknowledgement{Epoch: epoch}, err
 }

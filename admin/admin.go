@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -41,7 +42,7 @@ func On(rt host.Runtime, cluster pki.ClusterID, pool *link.Pool, recorder Record
 // awaitCluster asks for the cluster's status until lacks has nothing to report.
 func (c *Client) awaitCluster(ctx context.Context, lacks func(*pb.ClusterStatus) error) (lack error) {
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
-		s, err := c.pool.ClusterStatus(ctx)
+		s, err := manage.ClusterStatus(ctx, c.pool)
 		if err != nil && lack != nil {
 			return fmt.Errorf("%w: %w", lack, err)
 		} else if err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -14,7 +15,7 @@ import (
 func (c *Client) CheckStores(ctx context.Context) (last *Status, _ error) {
 	check := host.Random() | 1
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		m, err := c.pool.TestedStatus(ctx, check)
+		m, err := manage.TestedStatus(ctx, c.pool, check)
 		if err != nil && (last == nil || ctx.Err() == nil) {
 			return nil, err
 		} else if err != nil {

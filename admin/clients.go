@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -105,7 +106,7 @@ func (c *Client) HoldersWith(ctx context.Context, prefix string, labels *label.D
 			}
 			return "", true
 		}
-		for e, err := range c.pool.Entries(ctx, prefix, false) {
+		for e, err := range manage.Entries(ctx, c.pool, prefix, false) {
 			var h Holder
 			if err == nil {
 				h, err = describe(e)
@@ -136,7 +137,7 @@ func (c *Client) Clients(ctx context.Context, prefix string) (all []Holder, _ er
 
 // LookUp returns a Holder for each name, without its labels. It has only the name if the register lacks that.
 func (c *Client) LookUp(ctx context.Context, names ...string) ([]Holder, error) {
-	known, err := c.pool.LookUp(ctx, names)
+	known, err := manage.LookUp(ctx, c.pool, names)
 	if err != nil {
 		return nil, err
 	}
@@ -159,24 +160,24 @@ type Access struct {
 
 // Access returns that state. It needs the control group.
 func (c *Client) Access(ctx context.Context) (Access, error) {
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	return Access{m.GetAccess().GetNumber(), m.GetAccess().GetUnconfirmed()}, err
 }
 
 // ConfirmAccess states that a restored cluster lacks no change of access, and so lets it serve its clients. It fails unless the state
 // still has the number with which the admin has checked it. On a cluster that needs no confirmation it does nothing.
 func (c *Client) ConfirmAccess(ctx context.Context, number uint64) error {
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	if err != nil || !m.Access.GetUnconfirmed() {
 		return err
 	}
 	if err := c.awaitRevocations(ctx, m); err != nil { // An interrupted revocation is listed, and may not be in force yet.
 		return err
 	}
-	if _, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Confirm{Confirm: number}}); err != nil {
+	if _, err = manage.ChangeAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_Confirm{Confirm: number}}); err != nil {
 		return err
 	}
-	m, err = c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err = manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	if err == nil {
 		err = c.awaitRevocations(ctx, m)
 	}

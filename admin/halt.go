@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -44,7 +45,7 @@ type Evidence struct {
 
 // Halts describes the shards that have halted, as far as their nodes answer. It changes nothing.
 func (c *Client) Halts(ctx context.Context) ([]Halt, error) {
-	s, err := c.pool.ClusterStatus(ctx)
+	s, err := manage.ClusterStatus(ctx, c.pool)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -45,18 +46,18 @@ func newestKey(reply *pb.AccessReply) []byte {
 
 // Issuer returns the state of the online issuer.
 func (c *Client) Issuer(ctx context.Context) (Issuer, error) {
-	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
+	reply, err := manage.AskAccess(ctx, c.pool, new(pb.AccessCall))
 	return issuerOf(reply), err
 }
 
 // SetGrace lets a client renew for so long after its certificate has expired, even if that was before this call.
 // It starts the online issuer if there is none.
 func (c *Client) SetGrace(ctx context.Context, grace time.Duration) (Issuer, error) {
-	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
+	reply, err := manage.AskAccess(ctx, c.pool, new(pb.AccessCall))
 	// The revision keeps a copy of the request that arrives late from undoing a later call.
 	for err == nil && (reply.Issuer.GetGrace().GetMs() != grace.Milliseconds() || newestKey(reply) == nil) {
 		next := &pb.Grace{Ms: grace.Milliseconds(), Revision: reply.Issuer.GetGrace().GetRevision() + 1}
-		reply, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Grace{Grace: next}})
+		reply, err = manage.ChangeAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_Grace{Grace: next}})
 	}
 	return issuerOf(reply), c.recorded(ctx, err)
 }
@@ -67,28 +68,28 @@ func (c *Client) AllowRenewal(ctx context.Context, patterns []string) (Issuer, e
 	if err := register.CheckRenewers(patterns); err != nil {
 		return Issuer{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
 	}
-	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
+	reply, err := manage.AskAccess(ctx, c.pool, new(pb.AccessCall))
 	for err == nil && !slices.Equal(reply.Issuer.GetRenewers().GetPatterns(), patterns) {
 		next := &pb.Renewers{Patterns: patterns, Revision: reply.Issuer.GetRenewers().GetRevision() + 1}
-		reply, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Renewers{Renewers: next}})
+		reply, err = manage.ChangeAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_Renewers{Renewers: next}})
 	}
 	return issuerOf(reply), c.recorded(ctx, err)
 }
 
 // ReplaceIssuer gives the online issuer a new key. The certificates of earlier keys still count, and their holders are asked to renew.
 func (c *Client) ReplaceIssuer(ctx context.Context) (Issuer, error) {
-	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
+	reply, err := manage.AskAccess(ctx, c.pool, new(pb.AccessCall))
 	for old := newestKey(reply); err == nil && slices.Equal(newestKey(reply), old); {
-		reply, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_ReplaceIssuer{ReplaceIssuer: old}})
+		reply, err = manage.ChangeAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_ReplaceIssuer{ReplaceIssuer: old}})
 	}
 	return issuerOf(reply), c.recorded(ctx, err)
 }
 
 // restoreIssuerKey gives the online issuer a key, if it has had one that is gone. A node would do that too, but after the admin's last write to the record.
 func (c *Client) restoreIssuerKey(ctx context.Context) error {
-	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
+	reply, err := manage.AskAccess(ctx, c.pool, new(pb.AccessCall))
 	if err == nil && newestKey(reply) != nil {
-		_, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: new(pb.AccessCall_ReplaceIssuer)}) // It names no key, so it replaces none.
+		_, err = manage.AskAccess(ctx, c.pool, &pb.AccessCall{Call: new(pb.AccessCall_ReplaceIssuer)}) // It names no key, so it replaces none.
 	}
 	return err
 }
@@ -96,14 +97,14 @@ func (c *Client) restoreIssuerKey(ctx context.Context) error {
 // RetireIssuers ends the certificates of all the online issuer's keys but the newest, as a revocation would. Their holders may still renew,
 // but since their dates may be forged, the grace counts from the expiry of the last certificate that the register has recorded.
 func (c *Client) RetireIssuers(ctx context.Context) (Issuer, error) {
-	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
+	reply, err := manage.AskAccess(ctx, c.pool, new(pb.AccessCall))
 	if err == nil {
-		reply, err = c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RetireIssuersBefore{RetireIssuersBefore: newestKey(reply)}})
+		reply, err = manage.ChangeAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_RetireIssuersBefore{RetireIssuersBefore: newestKey(reply)}})
 	}
 	if err != nil {
 		return Issuer{}, err
 	}
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	if err == nil {
 		err = c.awaitRevocations(ctx, m)
 	}

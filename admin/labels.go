@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -44,7 +45,7 @@ func (e *LabelError) Unwrap() error { return e.Err }
 // Labels returns the names that start with a prefix, with their labels.
 // It calls progress, unless that is nil, after each page.
 func (c *Client) Labels(ctx context.Context, prefix string, progress func()) (*label.Directory, error) {
-	return c.pool.Labels(ctx, prefix, progress)
+	return manage.Labels(ctx, c.pool, prefix, progress)
 }
 
 // labelling is a LabelChange that has been checked.
@@ -130,7 +131,7 @@ func (c *Client) labelsOf(ctx context.Context, some []labelling) (_ *label.Direc
 	for i, l := range some {
 		names[i] = l.name
 	}
-	return c.pool.LabelsOf(ctx, names)
+	return manage.LabelsOf(ctx, c.pool, names)
 }
 
 // relabel makes the changes that would have an effect. It looks at the labels again whenever another change has come between.
@@ -149,7 +150,7 @@ func (c *Client) relabel(ctx context.Context, some []labelling) (changed int, _ 
 		}
 		for len(some) > 0 {
 			call, count := relabelCall(some, seen)
-			reply, err := c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Relabel{Relabel: call}})
+			reply, err := manage.ChangeAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_Relabel{Relabel: call}})
 			if err != nil {
 				return changed, err
 			} else if reply.Overtaken {

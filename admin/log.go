@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/adminlog"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -31,7 +32,7 @@ type LogQuery struct {
 func (c *Client) Log(ctx context.Context, q LogQuery) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		err := c.readLog(ctx, q, func(e Event) bool { return e.Number < q.From || yield(e, nil) })
-		if errors.Is(err, link.ErrOtherLog) {
+		if errors.Is(err, manage.ErrOtherLog) {
 			err = fmt.Errorf("the admin log no longer has all that was read of it: the cluster has been restored, or %w", link.ErrRolledBack)
 		}
 		if err != nil {
@@ -46,7 +47,7 @@ func (c *Client) readLog(ctx context.Context, q LogQuery, yield func(Event) bool
 	var changes [][]byte
 	for {
 		var err error
-		changes, state, err = c.pool.AccessChanges(ctx, state)
+		changes, state, err = manage.AccessChanges(ctx, c.pool, state)
 		if err != nil {
 			return err
 		}
@@ -82,7 +83,7 @@ func (c *Client) awaitChange(ctx context.Context, after uint64, q LogQuery) erro
 	const polls = 10
 	for range polls {
 		host.Sleep(ctx, c.rt, time.Second)
-		reply, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Changes_{Changes: &pb.AccessCall_Changes{After: after, AsKnown: true}}})
+		reply, err := manage.AskAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_Changes_{Changes: &pb.AccessCall_Changes{After: after, AsKnown: true}}})
 		if err != nil || reply.State.GetNumber() != after {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -38,7 +39,7 @@ type QuotaStatus struct {
 
 // Quotas returns the quotas that are in force. It needs the control group.
 func (c *Client) Quotas(ctx context.Context) (*QuotaStatus, error) {
-	s, err := c.pool.CurrentStatus(ctx)
+	s, err := manage.CurrentStatus(ctx, c.pool)
 	if err != nil {
 		return nil, err
 	}
@@ -65,13 +66,13 @@ func quotasOf(s *pb.ClusterStatus) *QuotaStatus {
 // SetQuota changes a client's quota or, if the name is empty, that of all clients without their own. Change is given the
 // limits as they were set, where 0 stands for the default. It returns once every node that answers has heard of the change.
 func (c *Client) SetQuota(ctx context.Context, name string, change func(*Quota)) (status *QuotaStatus, err error) {
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	for done := false; err == nil && !done; {
 		q, version := Quota(m.Quotas()[name]), m.Version
 		if change(&q); q.Live < 0 || q.Growth < 0 {
 			return nil, errors.New("a limit can't be negative")
 		}
-		m, err = c.pool.ChangeMap(ctx, m.SetQuota(name, pb.Quota(q)))
+		m, err = manage.ChangeMap(ctx, c.pool, m.SetQuota(name, pb.Quota(q)))
 		if done = err == nil; errors.Is(err, link.ErrInvalid) && m.GetVersion() > version { // Another change got in first.
 			err = nil
 		}

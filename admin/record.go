@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 )
 
 // ErrNotRecorded means that the cluster has made a change, and enforces it, but that the admins' record may lack it.
@@ -14,7 +14,7 @@ var ErrNotRecorded = errors.New("the change is in force, but a restore may undo 
 
 // ErrMayBeChanged means that a call on tokens, the online issuer, labels or a restored cluster's access has failed
 // after it had sent its change. That may be in force, so repeat the call.
-var ErrMayBeChanged = link.ErrMayBeChanged
+var ErrMayBeChanged = manage.ErrMayBeChanged
 
 // Recorder keeps the admins' record, which lies outside the cluster. It is for package ledgerlock.
 type Recorder interface {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -42,7 +43,7 @@ type ShardRetention struct {
 
 // Retention describes what the cluster keeps. It needs the control group.
 func (c *Client) Retention(ctx context.Context) (*RetentionStatus, error) {
-	s, err := c.pool.CurrentStatus(ctx)
+	s, err := manage.CurrentStatus(ctx, c.pool)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +85,7 @@ func retentionIn(s *pb.Settings) Retention {
 // SetRetention changes what the cluster keeps, and returns once every shard has committed that. A longer retention
 // brings nothing back. It also sets the shards' clocks forward to this machine's, as far as their leaders' agree.
 func (c *Client) SetRetention(ctx context.Context, change func(*Retention)) (status *RetentionStatus, err error) {
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	var settings *pb.Settings
 	for err == nil && !m.Settings.EqualVT(settings) { // If they differ, another change of the map got in first.
 		r := retentionIn(m.Settings)
@@ -98,7 +99,7 @@ func (c *Client) SetRetention(ctx context.Context, change func(*Retention)) (sta
 		settings.ContentsRetentionMs, settings.HistoryRetentionMs = r.Contents.Milliseconds(), r.History.Milliseconds()
 		settings.RetentionRevision, settings.RetentionSetMs = settings.RetentionRevision+1, c.rt.Now().UnixMilli()
 		version := m.Version
-		if m, err = c.pool.ChangeMap(ctx, &pb.MapChange{IfVersion: &version, Settings: settings}); errors.Is(err, link.ErrInvalid) && m.GetVersion() > version {
+		if m, err = manage.ChangeMap(ctx, c.pool, &pb.MapChange{IfVersion: &version, Settings: settings}); errors.Is(err, link.ErrInvalid) && m.GetVersion() > version {
 			err = nil
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -20,7 +20,7 @@ type Revocations map[string]uint64
 // Revocations lists the revoked names, with those that have been enrolled again since.
 func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
 	all := Revocations{}
-	for e, err := range c.pool.Entries(ctx, "", true) {
+	for e, err := range manage.Entries(ctx, c.pool, "", true) {
 		if err != nil {
 			return nil, err
 		}
@@ -43,7 +43,7 @@ func (c *Client) Revoke(ctx context.Context, names ...string) error {
 
 // CheckRevocable returns the error with which Revoke would refuse some names.
 func (c *Client) CheckRevocable(ctx context.Context, names ...string) error {
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 	if err := c.revokeInLog(ctx, names); err != nil {
 		return err
 	}
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	if err == nil {
 		err = c.awaitRevocations(ctx, m)
 	}
@@ -92,24 +92,24 @@ func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 // revokeInLog gives each revocation its number here, so a copy of the request that arrives late ends no later certificate.
 // A key that replaces the name's meanwhile may get as high a number. So this returns only once it has seen each name revoked.
 func (c *Client) revokeInLog(ctx context.Context, names []string) error {
-	known, err := c.pool.LookUp(ctx, names)
+	known, err := manage.LookUp(ctx, c.pool, names)
 	if err != nil {
 		return err
 	}
 	for changed := false; len(names) > 0; changed = true {
 		now := c.pool.Clock().Unix()
-		state, err := c.pool.Record(ctx, func(yield func(register.Entry) bool) {
+		state, err := manage.Record(ctx, c.pool, func(yield func(register.Entry) bool) {
 			for _, name := range names {
 				if !yield(known.Lookup(name).Revoking(now)) {
 					return
 				}
 			}
 		})
-		if !changed && state == nil && link.IsRefusal(err) {
+		if !changed && state == nil && manage.IsRefusal(err) {
 			return err
 		}
 		if err == nil {
-			known, err = c.pool.LookUp(ctx, names)
+			known, err = manage.LookUp(ctx, c.pool, names)
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrMayBeRevoked, err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -150,7 +151,7 @@ func (s ShardStatus) Name() string {
 
 // Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	m, err := c.pool.TestedStatus(ctx, 0)
+	m, err := manage.TestedStatus(ctx, c.pool, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/label"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -78,7 +79,7 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if terms.ExpiresIn < 0 {
 		return "", Token{}, fmt.Errorf("%w: the token would have expired already", link.ErrInvalid)
 	}
-	before, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
+	before, err := manage.AskAccess(ctx, c.pool, new(pb.AccessCall))
 	if err != nil {
 		return "", Token{}, err
 	}
@@ -94,7 +95,7 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if err := limit(token, names, terms); err != nil {
 		return "", Token{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
 	}
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, c.pool, new(pb.MapChange))
 	if err != nil {
 		return "", Token{}, err
 	}
@@ -114,8 +115,8 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if err := c.date(ctx, m, token, cmp.Or(terms.ExpiresIn, day)); err != nil {
 		return "", Token{}, err
 	}
-	_, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix && !keepsRights})
-	if link.IsRefusal(err) {
+	_, err = manage.AskAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix && !keepsRights})
+	if manage.IsRefusal(err) {
 		return "", Token{}, err
 	}
 	if err == nil && token.Listed > 0 {
@@ -166,7 +167,7 @@ func limit(token *pb.Token, names []string, terms TokenTerms) error {
 
 // aimAtOldKeys gives a token the number of the revocation that ends its name's keys, and perhaps that name's rights.
 func (c *Client) aimAtOldKeys(ctx context.Context, token *pb.Token, oldKeys []crypto.PublicKey, keepsRights bool) error {
-	known, err := c.pool.LookUp(ctx, []string{token.Name})
+	known, err := manage.LookUp(ctx, c.pool, []string{token.Name})
 	if err != nil {
 		return err
 	}
@@ -193,8 +194,8 @@ func (c *Client) aimAtOldKeys(ctx context.Context, token *pb.Token, oldKeys []cr
 // sendNames stores the list of a token, whose secret nobody has yet.
 func (c *Client) sendNames(ctx context.Context, id string, names []string, progress func()) error {
 	for len(names) > 0 {
-		count := link.NamesThatFit(names)
-		if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_TokenNames{TokenNames: &pb.TokenNames{Token: id, Names: names[:count]}}}); err != nil {
+		count := manage.NamesThatFit(names)
+		if _, err := manage.AskAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_TokenNames{TokenNames: &pb.TokenNames{Token: id, Names: names[:count]}}}); err != nil {
 			return err
 		}
 		if names = names[count:]; progress != nil {
@@ -211,7 +212,7 @@ func (c *Client) date(ctx context.Context, m *pb.ClusterMap, token *pb.Token, ex
 		return err
 	}
 	token.ExpiresMs = c.pool.Clock().Add(expiresIn).UnixMilli()
-	token.LossEpoch, err = c.pool.LatestLoss(ctx)
+	token.LossEpoch, err = manage.LatestLoss(ctx, c.pool)
 	if err == nil && token.LossEpoch > 0 {
 		token.LossRestore = m.RestoreTag()
 	}
@@ -242,7 +243,7 @@ func (c *Client) tokenOf(state *pb.TokenState, ca []byte) Token {
 // Tokens returns every token that has been made, in the order of their IDs.
 func (c *Client) Tokens(ctx context.Context) (all []Token, _ error) {
 	for after := ""; ; after = all[len(all)-1].ID {
-		reply, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_TokensAfter{TokensAfter: after}})
+		reply, err := manage.AskAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_TokensAfter{TokensAfter: after}})
 		if err != nil {
 			return nil, err
 		} else if len(reply.Tokens) == 0 {
@@ -262,7 +263,7 @@ func (c *Client) RevokeToken(ctx context.Context, id string) (Token, error) {
 	if _, err := c.Access(ctx); err != nil { // A cluster that is down has changed nothing.
 		return Token{}, err
 	}
-	reply, err := c.pool.ChangeAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}})
+	reply, err := manage.ChangeAccess(ctx, c.pool, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}})
 	if err != nil {
 		return Token{}, err
 	} else if len(reply.Tokens) == 0 {

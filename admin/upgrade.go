@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -19,7 +20,7 @@ func (c *Client) FinishUpgrade(ctx context.Context) (level uint32, err error) {
 // FinishUpgradeWithRecord is FinishUpgrade with the record's place: a shared directory, or s3://bucket/prefix.
 func (c *Client) FinishUpgradeWithRecord(ctx context.Context, place string) (level uint32, err error) {
 	useLevel := func() error {
-		if err := c.pool.UseLevel(ctx, pb.Level); err != nil {
+		if err := manage.UseLevel(ctx, c.pool, pb.Level); err != nil {
 			return err
 		}
 		return c.restoreIssuerKey(ctx) // A restore by release 0.5 has made none.

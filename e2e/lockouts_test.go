@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -136,7 +137,7 @@ func TestNoRestoreLosesAnIssuer(t *testing.T) {
 	isRecorded(joined)
 	keeper := adminrecord.Connect(must(profile.Load(restored.admin().profile)), patience)
 	defer keeper.Pool.Close()
-	if must(keeper.Pool.ChangeMap(patient(t), new(pb.MapChange))).Value(control.FirstIssuerName) != nil {
+	if must(manage.ChangeMap(patient(t), keeper.Pool, new(pb.MapChange))).Value(control.FirstIssuerName) != nil {
 		t.Error("the map, and so a backup, has the issuer's key")
 	}
 }

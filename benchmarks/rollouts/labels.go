@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -55,7 +56,7 @@ func ringOf(place, objects int) int { return min((place*100/objects+8)/9, 2) }
 func (r rig) enrollAll(ctx context.Context, objects []string) {
 	keeper, expires := adminrecord.Connect(r.AdminProfile(), time.Minute), time.Now().Add(time.Hour)
 	defer keeper.Pool.Close()
-	must.Get(keeper.Pool.Record(ctx, func(yield func(register.Entry) bool) {
+	must.Get(manage.Record(ctx, keeper.Pool, func(yield func(register.Entry) bool) {
 		for _, object := range objects {
 			if !yield(register.Entry{Identity: pki.Identity{Role: pki.Client, Name: strings.TrimPrefix(object, "site/"), Read: []string{object + "/"}, Expires: expires}}) {
 				return

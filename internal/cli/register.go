@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
@@ -84,7 +85,7 @@ func (c *Invocation) NoteMachines() {
 	}
 	ctx, cancel := context.WithTimeout(c.Cmd.Context(), recordGrace)
 	defer cancel()
-	if m, err := c.keeper.Pool.ChangeMap(ctx, nil); err == nil && c.keeper.Lags(m) {
+	if m, err := manage.ChangeMap(ctx, c.keeper.Pool, nil); err == nil && c.keeper.Lags(m) {
 		c.NoteAccess()
 	}
 }

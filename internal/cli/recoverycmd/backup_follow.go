@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
@@ -109,7 +110,7 @@ func backupForgetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			m, err := c.Keeper().Pool.ChangeMap(c.Ctx, new(pb.MapChange))
+			m, err := manage.ChangeMap(c.Ctx, c.Keeper().Pool, new(pb.MapChange))
 			if err != nil {
 				return err
 			}
@@ -118,7 +119,7 @@ func backupForgetCommand() *cobra.Command {
 			} else if !slices.Contains(m.ArchivePlaces(), where) {
 				return cli.CodeRefused.Errorf("the cluster names no archive at %s, but only %q", cli.Quote(where), m.ArchivePlaces())
 			}
-			if _, err := c.Keeper().Pool.ChangeMap(c.Ctx, &pb.MapChange{Values: []*pb.Value{{Name: pb.ArchiveValue(where).Name}}}); err != nil {
+			if _, err := manage.ChangeMap(c.Ctx, c.Keeper().Pool, &pb.MapChange{Values: []*pb.Value{{Name: pb.ArchiveValue(where).Name}}}); err != nil {
 				return err
 			}
 			return f.Print(cmd, map[string]string{"forgotten": where}, "The cluster no longer names that archive.")

@@ -160,7 +160,7 @@ type Fleet struct {
 	Client   Client
 	Runtime  host.Runtime
 	Identity pki.Identity
-	// Labels is link.Pool.Labels.
+	// Labels is manage.Labels.
 	Labels func(ctx context.Context, prefix string, answered func()) (*label.Directory, error)
 	// IdleTimeout ends an operation once no call has been answered for this long. 0 waits until the context ends.
 	IdleTimeout time.Duration

@@ -1,7 +1,9 @@
 package link
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -52,4 +54,27 @@ func (p *Pool) slowAddress() string {
 		return c.address
 	}
 	return ""
+}
+
+var errCutOff = errors.New("the node cannot reach the control group")
+
+// LeaveCutOffNode adds the main connection's node to those that have been asked, and reports whether it has soon found another.
+func (p *Pool) LeaveCutOffNode(ctx context.Context, asked *[]string) bool {
+	const maxAsked = 3
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.main == nil || len(*asked)+1 == maxAsked {
+		return false
+	}
+	*asked = append(*asked, p.main.node)
+	signal, timeout := p.rt.NewSignal(), 2*p.timing.handshake(false)
+	w := &Call{wake: signal}
+	p.search.moves++ // The search then tries the addresses that it has learned, too.
+	p.distrust(p.main, errCutOff)
+	if p.lacksMain() {
+		p.waitForMain(w)
+		p.unlocked(func() { signal.Wait(ctx, timeout) })
+		p.stopWaiting(w)
+	}
+	return p.main != nil && !slices.Contains(*asked, p.main.node)
 }

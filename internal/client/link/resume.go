@@ -12,6 +12,14 @@ type Proofs func(context.Context) []*pb.Proof
 // RememberProofs lets the pool answer a node that asks for them. It comes before the first call.
 func (p *Pool) RememberProofs(proofs Proofs) { p.proofs = proofs }
 
+// LatestProofs returns those, if the pool has any. It may wait.
+func (p *Pool) LatestProofs(ctx context.Context) []*pb.Proof {
+	if p.proofs == nil {
+		return nil
+	}
+	return p.proofs(ctx)
+}
+
 // showProofs answers a node that waits for an admin's word, and ignores the replies. The caller holds no lock.
 func (p *Pool) showProofs(c *conn) {
 	if p.proofs == nil {
@@ -28,16 +36,11 @@ func (p *Pool) showProofs(c *conn) {
 	})
 }
 
-// Resume asks a node for the evidence about anchors that have lost their memory, or has it give them the admin's word.
-// The admin's own proofs are part of that evidence.
-func (p *Pool) Resume(ctx context.Context, call *pb.Resume) (*pb.ResumePlan, error) {
-	if p.proofs != nil {
-		for _, shown := range p.proofs(ctx) {
-			if _, err := p.Call(ctx, &pb.Request{Call: &pb.Request_ShowProof{ShowProof: shown}}); err != nil {
-				return nil, err
-			}
-		}
+// RememberAcknowledgement has every request carry what this machine has acknowledged. It comes before the first call.
+func (p *Pool) RememberAcknowledgement(own func() *pb.OwnAcknowledgement) { p.acknowledgement = own }
+
+func (p *Pool) addAcknowledgement(request *pb.Request) {
+	if p.acknowledgement != nil {
+		request.OwnAcknowledgement = p.acknowledgement()
 	}
-	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_Resume{Resume: call}})
-	return reply.GetResumePlan(), err
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -65,7 +66,7 @@ func (k *Keeper) Upgrade(ctx context.Context, given string, useLevel func() erro
 	if k.Admin.Credentials.CA.Rehearsal() != "" {
 		return useLevel()
 	}
-	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, k.Pool, new(pb.MapChange))
 	if err != nil {
 		return err
 	}
@@ -109,7 +110,7 @@ func (k *Keeper) choose(ctx context.Context, m *pb.ClusterMap, given string) (*R
 
 // begin starts a series for the running cluster, fills it, and has the map name it.
 func (k *Keeper) begin(ctx context.Context, r *Record, origin pb.RecordEntry_Origin) error {
-	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, k.Pool, new(pb.MapChange))
 	if err != nil {
 		return err
 	}
@@ -122,7 +123,7 @@ func (k *Keeper) begin(ctx context.Context, r *Record, origin pb.RecordEntry_Ori
 }
 
 func (k *Keeper) open(ctx context.Context) (*pb.ClusterMap, *Record, error) {
-	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, k.Pool, new(pb.MapChange))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -97,7 +98,7 @@ func (k *Keeper) Add(ctx context.Context, e *pb.RecordEntry) error {
 	if k.Admin.Credentials.CA.Rehearsal() != "" {
 		return nil
 	}
-	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, k.Pool, new(pb.MapChange))
 	switch {
 	case err != nil:
 		return err
@@ -122,7 +123,7 @@ func (k *Keeper) syncTo(ctx context.Context, r *Record, m *pb.ClusterMap, e *pb.
 	}
 	imported, err := k.importOldFiles(ctx, r)
 	if imported && err == nil {
-		m, err = k.Pool.ChangeMap(ctx, new(pb.MapChange))
+		m, err = manage.ChangeMap(ctx, k.Pool, new(pb.MapChange))
 	}
 	if imported && err == nil {
 		head, err = k.copyLog(ctx, r, m, nil)
@@ -136,7 +137,7 @@ func (k *Keeper) syncTo(ctx context.Context, r *Record, m *pb.ClusterMap, e *pb.
 		where = r.Place()
 	}
 	if where != "" || mark.Compare(m.RecordMark()) > 0 {
-		_, err = k.Pool.ChangeMap(ctx, m.MarkRecord(where, mark))
+		_, err = manage.ChangeMap(ctx, k.Pool, m.MarkRecord(where, mark))
 	}
 	return err
 }
@@ -149,8 +150,8 @@ func (k *Keeper) copyLog(ctx context.Context, r *Record, m *pb.ClusterMap, more 
 		if err != nil {
 			return nil, err
 		}
-		changes, end, err := k.Pool.AccessChanges(ctx, head.Access)
-		if errors.Is(err, link.ErrOtherLog) {
+		changes, end, err := manage.AccessChanges(ctx, k.Pool, head.Access)
+		if errors.Is(err, manage.ErrOtherLog) {
 			err = k.followCluster(ctx, r, m, head)
 			if err == nil || errors.Is(err, ErrChanged) {
 				continue
@@ -196,7 +197,7 @@ func (k *Keeper) head(ctx context.Context, r *Record, m *pb.ClusterMap) (*Entry,
 	if self := r.admin.Identity; err == nil && self.Revocable() {
 		// The cluster had any revocation before the record did, and is quicker to ask.
 		var known *register.Table
-		known, err = k.Pool.LookUp(ctx, []string{self.Name})
+		known, err = manage.LookUp(ctx, k.Pool, []string{self.Name})
 		if err == nil && known.Ends(&self) {
 			err = r.fail(ErrRevoked, "use another admin's profile")
 		}
@@ -242,12 +243,12 @@ func (k *Keeper) ReadLog(ctx context.Context) ([][]byte, error) { return k.readL
 
 // readLog continues a start of the access log, up to the last change as of the call. Others may go on for ever.
 func (k *Keeper) readLog(ctx context.Context, log [][]byte) ([][]byte, error) {
-	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, k.Pool, new(pb.MapChange))
 	if err != nil {
 		return nil, err
 	}
 	for {
-		changes, end, err := k.Pool.AccessChanges(ctx, endOf(log))
+		changes, end, err := manage.AccessChanges(ctx, k.Pool, endOf(log))
 		if err != nil {
 			return nil, err
 		}
@@ -283,9 +284,9 @@ func (k *Keeper) sendLacking(ctx context.Context, changes [][]byte) error {
 		for i, e := range some {
 			names[i] = e.Name
 		}
-		known, err := k.Pool.LookUp(ctx, names)
+		known, err := manage.LookUp(ctx, k.Pool, names)
 		if err == nil {
-			_, err = k.Pool.Record(ctx, known.Lacking(slices.Values(some)))
+			_, err = manage.Record(ctx, k.Pool, known.Lacking(slices.Values(some)))
 		}
 		if err != nil {
 			return err
@@ -293,7 +294,7 @@ func (k *Keeper) sendLacking(ctx context.Context, changes [][]byte) error {
 		k.progress()
 	}
 	for _, id := range tokens {
-		if _, err := k.Pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}}); err != nil {
+		if _, err := manage.AskAccess(ctx, k.Pool, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}}); err != nil {
 			return err
 		}
 	}
@@ -304,7 +305,7 @@ func (k *Keeper) sendLacking(ctx context.Context, changes [][]byte) error {
 func (k *Keeper) sendLostLabels(ctx context.Context, lost, log [][]byte, older int) error {
 	seen := uint64(len(log))
 	for _, labels := range register.LostLabels(lost, log[older:]) {
-		reply, err := k.Pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Relabel{Relabel: &pb.Relabel{Labels: labels, Seen: seen}}})
+		reply, err := manage.AskAccess(ctx, k.Pool, &pb.AccessCall{Call: &pb.AccessCall_Relabel{Relabel: &pb.Relabel{Labels: labels, Seen: seen}}})
 		if err != nil {
 			return err
 		} else if reply.Overtaken {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -59,7 +60,7 @@ func (r *run) settledStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	pool := link.New(host.Real, network, admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
 	defer pool.Close()
 	for end := time.Now().Add(maxSettle); ; time.Sleep(settlePoll) {
-		status, err := pool.ClusterStatus(ctx)
+		status, err := manage.ClusterStatus(ctx, pool)
 		misplaced := func(shard *pb.ShardInfo) bool {
 			return pb.ByID(status.Shards, shard.Id).GetLeader() != shard.Members[0].Node
 		}

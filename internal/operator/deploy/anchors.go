@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
@@ -123,7 +124,7 @@ func (c newCluster) installAnchors(dir string, anchors []topology.Machine) error
 
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.
 func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine) error {
-	status, err := r.pool.ClusterStatus(ctx) // If too few anchors work, the control group can't answer.
+	status, err := manage.ClusterStatus(ctx, r.pool) // If too few anchors work, the control group can't answer.
 	if err != nil {
 		return err
 	}
@@ -137,7 +138,7 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 	if err != nil {
 		return err
 	}
-	return r.pool.Report(ctx, pb.NewAct("replaced_anchor", a.Name, "address", a.Address, "map_version", m.Version))
+	return manage.Report(ctx, r.pool, pb.NewAct("replaced_anchor", a.Name, "address", a.Address, "map_version", m.Version))
 }
 
 // replaceAnchor writes the folder only once the map has the replacement, since that folder would take the place from a running anchor.

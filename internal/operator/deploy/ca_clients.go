@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -100,7 +101,7 @@ func (l clientList) checkListed() error {
 func listClients(ctx context.Context, pool *link.Pool, issuer *pki.Issuer, keys []pki.ClientKey) error {
 	for _, change := range register.ListClients(issuer, keys) {
 		change.FormerClients.Tracked = true
-		if _, err := pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}}); err != nil {
+		if _, err := manage.AskAccess(ctx, pool, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}}); err != nil {
 			return fmt.Errorf("cannot store the list of the old CA's clients: %w", err)
 		}
 	}

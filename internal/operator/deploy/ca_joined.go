@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -53,7 +54,7 @@ func newOnlineClients(ca []byte, tokens []string) *onlineClients {
 // readAccessLog visits every change of the cluster's access log, in order.
 func readAccessLog(ctx context.Context, pool *link.Pool, visit func(*pb.AccessChange)) error {
 	for state := (*pb.AccessState)(nil); ; {
-		changes, next, err := pool.AccessChanges(ctx, state)
+		changes, next, err := manage.AccessChanges(ctx, pool, state)
 		if state = next; err != nil || len(changes) == 0 {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -67,13 +68,13 @@ func (r *CARotation) KeepJoined(ctx context.Context) error {
 	}
 	pool := connect(r.Admin)
 	defer pool.Close()
-	switch m, err := pool.ChangeMap(ctx, new(pb.MapChange)); {
+	switch m, err := manage.ChangeMap(ctx, pool, new(pb.MapChange)); {
 	case err != nil:
 		return err
 	case m.LevelInUse() < pb.Level4:
 		return errors.New("nothing has changed, since the joined appliances can be kept only after finish-upgrade")
 	}
-	_, err = pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: register.ListRenewed(issuer, []pki.ClientKey{pki.AllJoined})[0]}})
+	_, err = manage.AskAccess(ctx, pool, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: register.ListRenewed(issuer, []pki.ClientKey{pki.AllJoined})[0]}})
 	return err
 }
 
@@ -85,10 +86,10 @@ func (r *CARotation) endList(ctx context.Context, issuer *pki.Issuer) error {
 	pool := connect(r.Admin)
 	defer pool.Close()
 	// The anchors keep this value for a restore that lacks the change below. That change is answered only once both are anchored.
-	if _, err := pool.ChangeMap(ctx, &pb.MapChange{Values: []*pb.Value{{Name: pb.SettledCA, Data: []byte(pki.KeyID(issuer.CA.Key()))}}}); err != nil {
+	if _, err := manage.ChangeMap(ctx, pool, &pb.MapChange{Values: []*pb.Value{{Name: pb.SettledCA, Data: []byte(pki.KeyID(issuer.CA.Key()))}}}); err != nil {
 		return err
 	}
-	if _, err := pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: register.EndList(issuer)}}); err != nil {
+	if _, err := manage.AskAccess(ctx, pool, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: register.EndList(issuer)}}); err != nil {
 		return err
 	}
 	r.tryToRecord(ctx)
@@ -101,7 +102,7 @@ func (r *CARotation) awaitShards(ctx context.Context) error {
 	defer pool.Close()
 	var goal *pb.KeyringStatus
 	for {
-		s, err := pool.ClusterStatus(ctx)
+		s, err := manage.ClusterStatus(ctx, pool)
 		if err != nil {
 			return fmt.Errorf("the old CA's end is recorded, but some shard may not enforce it until you run this again: %w", err)
 		}
@@ -141,7 +142,7 @@ func (r *CARotation) reissue(issuer *pki.Issuer, h pki.Holder, path string) ([]b
 func (r *CARotation) ReportRetired(ctx context.Context) error {
 	pool := connect(r.Admin)
 	defer pool.Close()
-	if err := pool.Report(ctx, register.RetiredCA(pki.KeyID(r.Admin.Credentials.CA.Key()))); err != nil {
+	if err := manage.Report(ctx, pool, register.RetiredCA(pki.KeyID(r.Admin.Credentials.CA.Key()))); err != nil {
 		return fmt.Errorf("the old CA is retired, but the admin log may not say so until you run this again: %w", err)
 	}
 	return nil

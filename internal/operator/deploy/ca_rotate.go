@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -119,7 +120,7 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	}
 	pool := connect(r.Admin)
 	defer pool.Close()
-	m, err := pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, pool, new(pb.MapChange))
 	if err != nil {
 		return false, err
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -80,11 +81,11 @@ func connect(admin *profile.Profile) *link.Pool { return setup.Connect(admin) }
 func SurveyCA(ctx context.Context, admin *profile.Profile) (CASurvey, error) {
 	pool := connect(admin)
 	defer pool.Close()
-	m, err := pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, pool, new(pb.MapChange))
 	if err != nil {
 		return nil, fmt.Errorf("cannot get the list of machines from the control group: %w", err)
 	}
-	status, err := pool.ClusterStatus(ctx)
+	status, err := manage.ClusterStatus(ctx, pool)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -14,7 +15,7 @@ import (
 func NoteRemovedFolders(ctx context.Context, admin *profile.Profile, id string) (holders []string, _ error) {
 	pool := connect(admin)
 	defer pool.Close()
-	m, err := pool.ChangeMap(ctx, new(pb.MapChange))
+	m, err := manage.ChangeMap(ctx, pool, new(pb.MapChange))
 	if err != nil || admin.Path == "" {
 		return nil, err
 	}
@@ -24,7 +25,7 @@ func NoteRemovedFolders(ctx context.Context, admin *profile.Profile, id string) 
 		if keys.Named(id) == nil {
 			continue
 		}
-		if _, err := pool.ChangeMap(ctx, &pb.MapChange{RemoveNode: n.Name, RemovedFolder: &pb.RemovedFolder{RootKeys: []string{id}}}); err != nil {
+		if _, err := manage.ChangeMap(ctx, pool, &pb.MapChange{RemoveNode: n.Name, RemovedFolder: &pb.RemovedFolder{RootKeys: []string{id}}}); err != nil {
 			return nil, err
 		}
 		holders = append(holders, n.Name)

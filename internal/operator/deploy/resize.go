@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
@@ -87,10 +88,10 @@ func (r *Resizer) update(ctx context.Context, plan func(*pb.ClusterMap) (*pb.Map
 
 func (r *Resizer) askCluster(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
 	if change == nil && r.profile.Credentials.Identity.Role == pki.Operator { // An operator gets the map only with a status.
-		status, err := r.pool.CurrentStatusForOperator(ctx)
+		status, err := manage.CurrentStatusForOperator(ctx, r.pool)
 		return status.GetMap(), err
 	}
-	m, err := r.pool.ChangeMap(ctx, change)
+	m, err := manage.ChangeMap(ctx, r.pool, change)
 	keeper := &adminrecord.Keeper{Admin: r.profile, Pool: r.pool, Timeout: recordGrace}
 	if err == nil && change.SizeVT() > 0 { // A restore looks for the machines there.
 		ctx, cancel := context.WithTimeout(ctx, recordGrace)
@@ -102,7 +103,7 @@ func (r *Resizer) askCluster(ctx context.Context, change *pb.MapChange) (*pb.Clu
 
 // LackRoom names the nodes whose disks are all that keeps the cluster of a map from being balanced. It names none if it can't tell.
 func (r *Resizer) LackRoom(ctx context.Context, m *pb.ClusterMap) (names []string) {
-	status, _ := r.pool.ClusterStatus(ctx) // A node that has said nothing is taken to have room.
+	status, _ := manage.ClusterStatus(ctx, r.pool) // A node that has said nothing is taken to have room.
 	spaces := control.Spaces{}
 	for _, node := range status.GetNodes() {
 		spaces[node.Id] = node.Space
@@ -201,7 +202,7 @@ func HalfAdded(dir, name string) bool {
 
 // RemoveAnchors takes anchors out of the map, and has it remember their names, and the ceiling of the IDs that they knew of.
 func (r *Resizer) RemoveAnchors(ctx context.Context, names []string) error {
-	survey, err := r.pool.Resume(ctx, new(pb.Resume))
+	survey, err := manage.Resume(ctx, r.pool, new(pb.Resume))
 	if err != nil {
 		return err
 	}
@@ -273,7 +274,7 @@ func findRootKeys(dir string, m *pb.ClusterMap, path string) (seal.RootKeys, err
 // checkRootKeys refuses keys from before the root key was changed, with which the node would halt at its first replica.
 func (r *Resizer) checkRootKeys(ctx context.Context, keys seal.RootKeys) error {
 	if r.root == "" { // A status is costly, so it is asked for once.
-		status, err := r.pool.ClusterStatus(ctx)
+		status, err := manage.ClusterStatus(ctx, r.pool)
 		if err != nil {
 			return err
 		}

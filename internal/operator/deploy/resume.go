@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
@@ -123,7 +124,7 @@ func (m Resumer) askPlan(ctx context.Context, pool *link.Pool, call *pb.Resume) 
 		ctx, cancel = context.WithTimeoutCause(ctx, m.Timeout, link.Timeoutf("timed out after %s", m.Timeout))
 		defer cancel()
 	}
-	plan, err := pool.Resume(ctx, call)
+	plan, err := manage.Resume(ctx, pool, call)
 	if err == nil && plan == nil {
 		err = transport.ErrProtocol
 	}

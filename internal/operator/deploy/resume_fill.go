@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -23,7 +24,9 @@ func (r *Resumption) AwaitFill(ctx context.Context, admin *profile.Profile) {
 	}
 	pool := connect(admin)
 	defer pool.Close()
-	r.awaitFill(ctx, pool.Resume)
+	r.awaitFill(ctx, func(ctx context.Context, call *pb.Resume) (*pb.ResumePlan, error) {
+		return manage.Resume(ctx, pool, call)
+	})
 }
 
 func (r *Resumption) awaitFill(ctx context.Context, ask func(context.Context, *pb.Resume) (*pb.ResumePlan, error)) {

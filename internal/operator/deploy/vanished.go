@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -28,7 +29,7 @@ func (r *Resizer) PrepareRemoval(ctx context.Context, m *pb.ClusterMap, name str
 	if node == nil {
 		return 0, nil, false
 	}
-	status, err := r.pool.ClusterStatus(ctx)
+	status, err := manage.ClusterStatus(ctx, r.pool)
 	now, known := r.pool.Now()
 	if err != nil || !known {
 		return 0, nil, false
@@ -58,7 +59,7 @@ func anyNodesFolder(status *pb.ClusterStatus) (folder *pb.RemovedFolder) {
 
 // RootKeyChangedSince reports whether the cluster has recorded the root keys of a removed node, and now uses another.
 func (r *Resizer) RootKeyChangedSince(ctx context.Context, name string) (bool, error) {
-	status, err := r.pool.CurrentStatus(ctx)
+	status, err := manage.CurrentStatus(ctx, r.pool)
 	if err != nil {
 		return false, err
 	}

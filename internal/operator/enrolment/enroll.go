@@ -136,7 +136,7 @@ func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
 }
 
 // Save enrolls a client, and writes its profile. The only file that it replaces is an earlier profile of that client.
-// See also link.ErrMayBeChanged.
+// See also manage.ErrMayBeChanged.
 func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 	return e.Registrar.unfinished(e.save(ctx, name, path))
 }

@@ -16,7 +16,7 @@ const profileSuffix = ".toml"
 
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
 // It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
-// See also link.ErrMayBeChanged.
+// See also manage.ErrMayBeChanged.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
 	return e.Registrar.unfinished(e.saveAll(ctx, names, dir, progress))
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -74,8 +74,8 @@ func (r *Registrar) vouch(ctx context.Context, certificates []Issued) error {
 	}
 	for _, call := range calls {
 		err := r.bounded(ctx, func(ctx context.Context) error {
-			_, err := r.pool.AskAccess(ctx, call)
-			r.changed = r.changed || !link.IsRefusal(err)
+			_, err := manage.AskAccess(ctx, r.pool, call)
+			r.changed = r.changed || !manage.IsRefusal(err)
 			return err
 		})
 		if err != nil {

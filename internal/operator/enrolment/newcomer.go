@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -23,7 +24,7 @@ func (e *Enrolment) lookUp(ctx context.Context, names []string) error {
 		return err
 	}
 	return r.bounded(ctx, func(ctx context.Context) error {
-		losses, err := r.pool.Acknowledge(ctx, new(pb.Acknowledge))
+		losses, err := manage.Acknowledge(ctx, r.pool, new(pb.Acknowledge))
 		if losses.GetLatest() > 0 && (losses.RegisterWhole || r.admin.Credentials.CA.Rehearsal() != "") {
 			e.latestLoss = pki.Loss{Restore: r.cluster.RestoreTag(), Epoch: losses.Latest}
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
@@ -59,7 +60,7 @@ func NewRegistrar(ctx context.Context, admin *profile.Profile, timeout time.Dura
 // unfinished marks the failure of a command that may have changed access.
 func (r *Registrar) unfinished(failure error) error {
 	if failure != nil && r.changed {
-		return fmt.Errorf("%w: %w", link.ErrMayBeChanged, failure)
+		return fmt.Errorf("%w: %w", manage.ErrMayBeChanged, failure)
 	}
 	return failure
 }
@@ -75,7 +76,7 @@ func (r *Registrar) connect(ctx context.Context) error {
 	}
 	var m *pb.ClusterMap
 	err := r.bounded(ctx, func(ctx context.Context) (err error) {
-		m, err = r.pool.ChangeMap(ctx, new(pb.MapChange))
+		m, err = manage.ChangeMap(ctx, r.pool, new(pb.MapChange))
 		return err
 	})
 	if err != nil {
@@ -140,7 +141,7 @@ func (r *Registrar) lookUp(ctx context.Context, names []string) error {
 	}
 	for some := range slices.Chunk(names, namesAtOnce) {
 		err := r.bounded(ctx, func(ctx context.Context) error {
-			found, err := r.pool.LookUp(ctx, some)
+			found, err := manage.LookUp(ctx, r.pool, some)
 			if err == nil {
 				for e := range found.Entries("", "") {
 					r.known.Add(e)
@@ -158,7 +159,7 @@ func (r *Registrar) lookUp(ctx context.Context, names []string) error {
 // cutBy is register.Table.CutBy on the whole register.
 func (r *Registrar) cutBy(ctx context.Context, prefix string) (other string, err error) {
 	err = r.bounded(ctx, func(ctx context.Context) error {
-		reply, err := r.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CutBy{CutBy: prefix}})
+		reply, err := manage.AskAccess(ctx, r.pool, &pb.AccessCall{Call: &pb.AccessCall_CutBy{CutBy: prefix}})
 		other = reply.GetPrefix()
 		return err
 	})
@@ -190,8 +191,8 @@ func (r *Registrar) record(ctx context.Context, certificates []register.Entry, h
 	}
 	for some := range slices.Chunk(entries, namesAtOnce) {
 		err := r.bounded(ctx, func(ctx context.Context) error {
-			state, err := r.pool.RecordNew(ctx, slices.Values(some), how.keepApart)
-			r.changed = r.changed || state != nil || !link.IsRefusal(err)
+			state, err := manage.RecordNew(ctx, r.pool, slices.Values(some), how.keepApart)
+			r.changed = r.changed || state != nil || !manage.IsRefusal(err)
 			return err
 		})
 		if err != nil {
@@ -216,7 +217,7 @@ func (r *Registrar) RecordNotedKeys(ctx context.Context) error {
 	}
 	for _, change := range changes {
 		err := r.bounded(ctx, func(ctx context.Context) error {
-			_, err := r.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}})
+			_, err := manage.AskAccess(ctx, r.pool, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}})
 			return err
 		})
 		if err != nil {
@@ -239,7 +240,7 @@ func (r *Registrar) renewed(ctx context.Context, certificates []pki.Identity) er
 	if len(certificates) == 0 {
 		return nil
 	}
-	if err := r.reach(); link.IsRefusal(err) {
+	if err := r.reach(); manage.IsRefusal(err) {
 		return err
 	} else if err != nil {
 		r.note("the cluster can't be asked, or its record can't, so these certificates get no rights that their names have gained, and its register keeps their old expiry. "+

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -101,7 +102,7 @@ type view struct{ *pb.ClusterStatus }
 func (a *Admin) look(ctx context.Context) (view, error) {
 	var behind error
 	for try := 1; ; try++ {
-		status, err := a.pool.ClusterStatus(ctx)
+		status, err := manage.ClusterStatus(ctx, a.pool)
 		if err != nil {
 			return view{}, errors.Join(behind, err)
 		}
@@ -115,7 +116,7 @@ func (a *Admin) look(ctx context.Context) (view, error) {
 			if v, behind = a.withNewestMap(ctx, v); behind == nil { // Otherwise the nodes pass that map on in time.
 				return v, nil
 			}
-		} else if m, err := a.pool.ChangeMap(ctx, nil); err != nil {
+		} else if m, err := manage.ChangeMap(ctx, a.pool, nil); err != nil {
 			a.newest = v.Map
 			return v, err
 		} else if m.Readdress(v.Moved); sameLayout(v.Map, m) {

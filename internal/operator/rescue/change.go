@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -24,7 +25,7 @@ func sameLayout(a, b *pb.ClusterMap) bool {
 // changeLayout makes a change that was planned for one map, on any later one with the same layout. It answers as ChangeMap does.
 func (a *Admin) changeLayout(ctx context.Context, planned *pb.ClusterMap, change *pb.MapChange) (*pb.ClusterMap, error) {
 	for {
-		m, err := a.pool.ChangeMap(ctx, change)
+		m, err := manage.ChangeMap(ctx, a.pool, change)
 		if err == nil || m.GetVersion() <= change.GetIfVersion() || !sameLayout(planned, m) {
 			return m, err
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
@@ -67,9 +68,9 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 // acknowledge spares the admin's name the notice of the loss that its plan has shown. An acknowledgement covers every earlier loss too,
 // so a name that has yet to acknowledge one of those is left to be told, like any other.
 func (a *Admin) acknowledge(ctx context.Context, m *pb.ClusterMap, loss *pb.Loss) error {
-	known, err := a.pool.Acknowledge(ctx, new(pb.Acknowledge))
+	known, err := manage.Acknowledge(ctx, a.pool, new(pb.Acknowledge))
 	if err == nil && max(known.Own, m.AcknowledgedByAll()) >= control.LossBefore(m, loss.Epoch) {
-		_, err = a.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: loss.Epoch})
+		_, err = manage.Acknowledge(ctx, a.pool, &pb.Acknowledge{Epoch: loss.Epoch})
 	}
 	return err
 }
@@ -232,7 +233,7 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, p *rel
 // floorAfterLoss is above every ID that the anchors know of. It is also past the clocks, which stand in for release 0.5,
 // whose nodes anchor no ceiling, and for the anchors that can't vouch.
 func (a *Admin) floorAfterLoss(ctx context.Context, v view) (int64, error) {
-	survey, err := a.pool.Resume(ctx, new(pb.Resume))
+	survey, err := manage.Resume(ctx, a.pool, new(pb.Resume))
 	if err != nil {
 		return 0, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -34,7 +35,7 @@ func TestAccessIsChangedWhenAllAreSlow(t *testing.T) {
 			t.Logf("%s took %v", name, c.Now()-began)
 		}
 		succeeds("an enrolment", func(ctx context.Context) error {
-			_, err := pool.Record(ctx, slices.Values([]register.Entry{{Identity: pki.Identity{Role: pki.Client, Name: "site"}}}))
+			_, err := manage.Record(ctx, pool, slices.Values([]register.Entry{{Identity: pki.Identity{Role: pki.Client, Name: "site"}}}))
 			return err
 		})
 		succeeds("a revocation", func(ctx context.Context) error { return k.Admin().Revoke(ctx, "site") })

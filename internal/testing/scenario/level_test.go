@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -34,7 +35,7 @@ func (c *cluster) useLevel() (err error) {
 		defer cancel()
 		pool := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
 		defer pool.Close()
-		err = pool.UseLevel(ctx, pb.Level)
+		err = manage.UseLevel(ctx, pool, pb.Level)
 	})
 	return err
 }

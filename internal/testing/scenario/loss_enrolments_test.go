@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -32,7 +33,7 @@ func TestALossIsAcceptedWhileAScriptEnrollsAppliances(t *testing.T) {
 		p.Go(func() {
 			defer script.Close()
 			for n := 0; host.Sleep(enrolling, p, 200*time.Millisecond); n++ {
-				_, _ = script.Record(enrolling, slices.Values([]register.Entry{{Identity: pki.Identity{Role: pki.Client, Name: fmt.Sprint("site-", n)}}}))
+				_, _ = manage.Record(enrolling, script, slices.Values([]register.Entry{{Identity: pki.Identity{Role: pki.Client, Name: fmt.Sprint("site-", n)}}}))
 			}
 		})
 		plan, err := admin.Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk))))

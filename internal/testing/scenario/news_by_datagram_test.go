@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -145,7 +146,7 @@ func TestOneCommandRenewsOnceThatIsAllowed(t *testing.T) {
 	c.NewMachine("desk").Do(adminID, patience, func(p *machine.Process) {
 		pool := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
 		defer pool.Close()
-		must.Get(pool.Record(p.Context(), slices.Values([]register.Entry{{Identity: enrolled.Identity}})))
+		must.Get(manage.Record(p.Context(), pool, slices.Values([]register.Entry{{Identity: enrolled.Identity}})))
 	})
 	u := c.newNewcomer().runsCommands(&ledgerlock.Profile{Credentials: enrolled, Addresses: []string{"a"}})
 	for range 20 { // Each loop of the node has kept its advice for this ticket.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
@@ -122,7 +123,7 @@ func TestALossIsAcceptedThoughTheMapHasChangedSinceThePlan(t *testing.T) {
 		plan := must.Get(admin.Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk)))))
 		other := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
 		defer other.Close()
-		must.Get(other.ChangeMap(ctx, &pb.MapChange{Values: []*pb.Value{{Name: "greeting", Data: []byte("hello")}}}))
+		must.Get(manage.ChangeMap(ctx, other, &pb.MapChange{Values: []*pb.Value{{Name: "greeting", Data: []byte("hello")}}}))
 		_, err := admin.Accept(ctx, plan)
 		return err
 	}))

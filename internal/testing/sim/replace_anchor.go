@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -34,7 +35,7 @@ func (a reshaper) replaceAnchorsInTurn() {
 // against what the nodes have really sent.
 func (a reshaper) planReplacement(m *member) *pb.MapChange {
 	s := a.sim
-	status, err := a.pool.ClusterStatus(context.Background())
+	status, err := manage.ClusterStatus(context.Background(), a.pool)
 	s.must(err)
 	a.change(nil)
 	for _, other := range m.set.anchors {

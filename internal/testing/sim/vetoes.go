@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	connections "github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/manage"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -26,7 +27,7 @@ func (s *sim) checkVetoes(process *machine.Process) {
 	defer pool.Close()
 	ctx, cancel := process.WithTimeout(15 * s.election)
 	defer cancel()
-	plan, err := pool.Resume(ctx, &pb.Resume{Moved: true})
+	plan, err := manage.Resume(ctx, pool, &pb.Resume{Moved: true})
 	if err != nil || s.blind || !slices.Equal(before, s.newestDisks()) || !slices.ContainsFunc(plan.Anchors, (*pb.ResumePlan_Anchor).GetNeedsWord) {
 		return
 	}

@@ -1,4 +1,4 @@
-package link
+package manage
 
 import (
 	"cmp"
@@ -13,16 +13,16 @@ import (
 
 // Labels returns the names with a prefix that the register knows, or that have labels. It has every change from before the call.
 // It needs the control group, and is for admins, operators and those who may plan rollouts. It calls answered, unless that is nil, after each page.
-func (p *Pool) Labels(ctx context.Context, prefix string, answered func()) (*label.Directory, error) {
-	return p.RefreshLabels(ctx, prefix, nil, answered)
+func Labels(ctx context.Context, p Pool, prefix string, answered func()) (*label.Directory, error) {
+	return RefreshLabels(ctx, p, prefix, nil, answered)
 }
 
 // RefreshLabels is Labels for a caller that may have an earlier result for that prefix. If that is still right, one small call returns it.
-func (p *Pool) RefreshLabels(ctx context.Context, prefix string, last *label.Directory, answered func()) (*label.Directory, error) {
+func RefreshLabels(ctx context.Context, p Pool, prefix string, last *label.Directory, answered func()) (*label.Directory, error) {
 	all := new(label.Directory)
 	last = cmp.Or(last, all)
 	for call := (&pb.LabelsCall{Prefix: prefix, KnownEdition: []byte(last.Edition)}); ; {
-		page, err := p.addLabels(ctx, call, all)
+		page, err := addLabels(ctx, p, call, all)
 		if err != nil {
 			return nil, err
 		}
@@ -45,12 +45,12 @@ func (p *Pool) RefreshLabels(ctx context.Context, prefix string, last *label.Dir
 }
 
 // LabelsOf is Labels for some names. The result has the access log's changes up to the number seen, at least.
-func (p *Pool) LabelsOf(ctx context.Context, names []string) (_ *label.Directory, seen uint64, _ error) {
+func LabelsOf(ctx context.Context, p Pool, names []string) (_ *label.Directory, seen uint64, _ error) {
 	all := new(label.Directory)
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	for first := true; len(names) > 0; first = false {
 		count := NamesThatFit(names)
-		page, err := p.addLabels(ctx, &pb.LabelsCall{Names: names[:count]}, all)
+		page, err := addLabels(ctx, p, &pb.LabelsCall{Names: names[:count]}, all)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -75,7 +75,7 @@ func NamesThatFit(names []string) (count int) {
 	return count
 }
 
-func (p *Pool) addLabels(ctx context.Context, call *pb.LabelsCall, to *label.Directory) (*pb.LabelPage, error) {
+func addLabels(ctx context.Context, p Pool, call *pb.LabelsCall, to *label.Directory) (*pb.LabelPage, error) {
 	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_Labels{Labels: call}})
 	if err != nil {
 		return nil, err
