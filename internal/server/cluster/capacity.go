@@ -58,7 +58,7 @@ func nextCapacity(recorded *pb.Capacity, clients uint64, reports []*pb.NodeCapac
 	next := sumCapacities(reports)
 	next.Clients = clients
 	if recorded == nil {
-		// A fleet that one core could serve needs no record, since it gets the quickest tries whichever nodes are up.
+		// A fleet that gets the quickest tries even from one core needs no record, since it gets them whichever nodes are up.
 		if onOneCore := (&pb.Capacity{Clients: clients, PacketsPerSecond: next.PacketsPerSecond}); onOneCore.Tries() == recorded.Tries() {
 			return nil
 		}
