@@ -44,7 +44,7 @@ var boundary = []string{
 	"shared/host/real.go", "shared/host/demand.go", "shared/transport/tls.go", "shared/transport/corked.go", "shared/transport/expiry.go",
 	"shared/transport/admission.go", "shared/transport/applicant.go", "shared/transport/handshake.go", "shared/keycommand/keycommand.go",
 	"shared/transport/balancer.go", "shared/transport/limiter.go", "shared/transport/listener.go", "shared/transport/proxy.go", "shared/transport/sockets.go",
-	"shared/transport/port_linux.go", "client/tpm/open_unix.go",
+	"shared/transport/port_linux.go", "shared/host/path_tags.go", "client/tpm/open_unix.go",
 }
 
 // banned is what would let time or the scheduler into a run, other than through the Runtime.
