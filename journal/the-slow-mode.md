@@ -1,6 +1,7 @@
 # The slow mode near the peak, and what a commit costs
 
 **The slow mode was the longest round.** A node took its own threads' waits for each other as a shortage of processors, with a quarter of them idle.
+That is fixed, and the median near the peak fell by up to a third. **The highest rate has not measurably risen, and 1.5 times Valkey's is missed.**
 
 ## The problem
 
@@ -93,7 +94,7 @@ These are runs of 9 s at 175,000/s, with three loops. The figures are those of t
 | 20 | 18.9, 1.8 | 12 to 13 / 38 | 15 to 16 | 32 to 47 |
 | **5** | 14.9, 2.6 | 11 / 26 to 37 | 14 to 15 | 26 to 55 |
 
-So the benchmarks now advise five. That gain is the method's, and the comparison below gives it to 0.6 and Valkey too.
+So the benchmarks now advise five. That gain is the method's, and the comparison below gives it to 0.6 too.
 
 ## Where the time goes now
 
@@ -110,9 +111,26 @@ That run's p99 was still 202 ms, since four of its seconds had 182 to 373 ms. Th
 
 In the profile at 160,000/s, the loops fell from 52.4% to 50.8%, and Go's scheduler from 4.8% to 2.5%. The search of the register is gone.
 
+## In turns with 0.6 and Valkey
+
+These are `29e8f0c6`, 0.6 and `valkey-gateway-fleet`, in three turns on tmpfs. Each made its own load, with five processes, or ten for Valkey. No call was wrong, closed or unknown.
+The host took 104, 82 and 3 core-seconds from the turns of 0.6 and Valkey together, and 56, 7 and 1 from ours. So compare the third figures above all.
+
+| Load | System | p50, ms | p99, ms | Server µs |
+|---|---|--:|--:|--:|
+| 160,000/s for 15 s | `29e8f0c6` | 16.8, 11.5, 9.5 | **100**, 44, 35 | 63, 63, 62 |
+| | 0.6 | 15.1, 16.8, 13.9 | 42, **60**, 38 | 64, 63, 62 |
+| 120,000/s for 15 s | Valkey | 12.7, 9.6, 6.0 | **61**, **62**, 40 | 80, 80, 82 |
+| 20,000/s from 12,000 clients, for 5 s | `29e8f0c6` | 2.8, 2.7, 2.7 | 4.9, 4.7, 4.7 | 346, 338, 332 |
+| | 0.6 | 2.7, 2.7, 2.6 | 4.4, 4.5, 4.3 | 370, 365, 357 |
+
+No system held its rate three times, so none of these counts. In the quiet turn both builds held 1.33 times Valkey's rate, and we tried no higher rate in turns.
+**So the rise from 130,000/s is the load's five processes, and not the servers.** A commit costs what it did in 0.6: the savings went into shorter rounds, and undid the search of the register.
+At 20,000/s a commit costs 7% less, and p99 is 0.2 to 0.5 ms higher. We suppose that both come from the loop that went.
+
 ## What stands in the way
 
-Valkey held 120,000/s with a p99 of 34 ms, and missed 130,000/s with 67 ms, with five load processes and with ten. So 1.5 times its rate is 180,000/s, and twice is 240,000.
+On other VMs, Valkey held 120,000/s for 10 s with a p99 of 34 ms. It missed 130,000/s with 67 ms, with five load processes and with ten. So 1.5 times its rate is 180,000/s, and twice is 240,000.
 
 1. **Processor time.** A commit takes 58 to 61 µs near the peak, and the tail passes 50 ms at about 10.2 of 12 cores. So 180,000/s needs 55 µs, and 240,000/s needs 42.
    Sending replies, the logs' pages, and hashing and encrypting take 17 µs between them, which no layout changes. Of the rest, no step that we could drop has 1 µs.
