@@ -249,10 +249,13 @@ func (p *Pool) takeNudge(tag uint64) bool {
 }
 
 // noteFlowEnded sees each flow whose socket has been closed. The caller holds no lock.
+// The clients of a large fleet change nodes together, and just when those are busy. So their watches follow at the next renewal.
 func (p *Pool) noteFlowEnded(f *flow) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.endLeaseOn(f)
+	if p.redialing.spread == 0 || !p.usesDatagrams() {
+		p.endLeaseOn(f)
+	}
 }
 
 // endLeaseOn has the watches join the lease again, if a flow that brings no more datagrams is that of their nudges.
