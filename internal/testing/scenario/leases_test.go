@@ -326,3 +326,19 @@ func TestALateCopyOfANudgeIsNoTrouble(t *testing.T) {
 	l.hearsWithin(moment)
 	must.Equal(t, strings.Join(strings.Fields(l.watching.story()), " "), "v3 v4 v5")
 }
+
+func TestTheReadsOfLeasedWatchesMoveNoClient(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 2)
+	k := c.newUnticketed("b") // Node a leads.
+	get(k.client, k.NewID)
+	c.RunFor(3 * time.Second)
+	each(c.nodes, func(s *server) { s.TakenSlots = 1 << 20 })
+	const watches = 6
+	for range watches {
+		k.watch(ledgerlock.Head{Version: 2})
+	}
+	c.RunFor(3 * time.Second)
+	must.Equal(t, c.b.status().GetFigures().GetWatches(), watches)
+	must.Equal(t, c.watchesHeld(), watches)
+}
