@@ -39,8 +39,21 @@ These are counts from the simulator. A node takes 0.1 ms to read a packet, and 0
 
 So [a sudden onset](bugs/overload-onset-leaves-writes-in-doubt.md) still leaves writes in doubt. Nodes that serve only 200 packets a second over TLS also left up to 2.6% unknown after it, over eight seeds. At 500 a second, ten seeds left under 0.1%.
 
+## Real processes
+
+The servers had one core of a busy machine, and callers had 1 s. Each figure is one run, of builds from before the last fix below. The peaks were noisy, so trust the counts.
+
+| | Share of the peak | Unknown |
+|---|---|---|
+| 12,000 clients offer 2.5 times the peak | 117% | 549, or 0.9% |
+| 64 busy clients offer 22,000 a second | 198, 156, 97%, and 1% while 150 other threads ran | 1,602; 4,411; 6,125; 13,022 |
+| Twice the peak of reads | 42, 57, 45% of the reads, and 76, 100, 100% of the commits | 545; 22; 62 |
+
+So reads no longer stop commits, but are far from their own peak. We have not traced that.
+
 ## Wrong guesses
 
+- **That a connection's part of a credit can be dropped when its last call ends.** One that had fallen to a single call then stayed there, at a node with room.
 - **That the tests showed an overload.** They drew each call's time between 0 and 3 s on a logarithmic scale, which gave 0 for all. No design could have passed. With an even load they still failed on the old code.
 - **That a loop without processor time has long lines.** It has long turns. It begins all that it has read, and the queue is then in its mailbox, where no commit can pass a read. Hence the limit on a turn.
 - **That a loop which has slept has missed nothing.** It also "sleeps" when its signal is already set. A fleet of 100 over TLS was then never rationed.

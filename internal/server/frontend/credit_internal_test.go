@@ -137,6 +137,17 @@ func TestABusyConnectionsRepliesPayForFewerCallsTheLongerThoseWait(t *testing.T)
 	}
 }
 
+func TestAConnectionThatIsDownToOneCallGetsMoreOnceThereIsRoom(t *testing.T) {
+	r := newPortRig(DefaultLimits)
+	r.waitFor(time.Second, time.Second)
+	r.waitFor(creditPoll, 0)
+	c, calls := r.newConn(pki.Client), uint32(0)
+	for range 4 {
+		calls += c.replyTo(commitOf(10, 0)).Credit.Calls
+	}
+	must.Equal(t, calls, 5)
+}
+
 func TestALineOfDatagramsIsAcknowledgedAndRationedUntilItHasEnded(t *testing.T) {
 	r := newPortRig(DefaultLimits)
 	clients := r.crowd(8*leastWindow, commitOf(10, 1000))
