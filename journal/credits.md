@@ -41,12 +41,12 @@ So [a sudden onset](bugs/overload-onset-leaves-writes-in-doubt.md) still leaves 
 
 ## Real processes
 
-The servers had one core of a busy machine, and callers had 1 s. Each figure is one run, of builds from before the last fix below. The peaks were noisy, so trust the counts.
+The servers had one core of a busy machine, and callers had 1 s. Each figure is one run, of builds from before the last fixes. The peaks were noisy, so trust the counts.
 
 | | Share of the peak | Unknown |
 |---|---|---|
 | 12,000 clients offer 2.5 times the peak | 117% | 549, or 0.9% |
-| 64 busy clients offer 22,000 a second | 198, 156, 97%, and 1% while 150 other threads ran | 1,602; 4,411; 6,125; 13,022 |
+| 64 busy clients offer 22,000 a second | 198, 156, 97, 86%, and 1% while 150 other threads ran | 1,602; 4,411; 6,125; 9,790; 13,022 |
 | Twice the peak of reads | 42, 57, 45% of the reads, and 76, 100, 100% of the commits | 545; 22; 62 |
 
 So reads no longer stop commits, but are far from their own peak. We have not traced that.
@@ -58,7 +58,7 @@ So reads no longer stop commits, but are far from their own peak. We have not tr
 - **That a loop without processor time has long lines.** It has long turns. It begins all that it has read, and the queue is then in its mailbox, where no commit can pass a read. Hence the limit on a turn.
 - **That a loop which has slept has missed nothing.** It also "sleeps" when its signal is already set. A fleet of 100 over TLS was then never rationed.
 - **That one target suits all.** With 50 ms for patient callers too, a closed loop's p99 was 3 to 4 s where the median was 0.5, and a fleet's set-up timed out. The target now follows the callers' patience, and the long listed get a larger share.
-- **That a caller without a credit should get one when its rationing ends.** A busy client then sent thousands at once, into the next queue.
+- **That a caller without a credit should get one when its rationing ends.** A busy client then sent thousands at once, into the next queue. Two for each reply were still too many while a `Prepare`'s counted: most seeds left 25 to 324 of 4,800 unknown.
 
 ## What it costs
 

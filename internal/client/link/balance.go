@@ -131,7 +131,7 @@ func (b *balance) review(w *waiter, now time.Duration) time.Duration {
 }
 
 // easingLapse is how long calls wait for another reply, once the rationing has ended. Those under way may be for a lost shard.
-const easingLapse = 100 * time.Millisecond
+const easingLapse = 500 * time.Millisecond
 
 // ease lets some calls begin, and stops the rationing if no more wait.
 func (b *balance) ease(calls int, now time.Duration) {
