@@ -66,3 +66,8 @@ So the planner splits at most a third of the hashes at once, and splitting takes
 - **A removal changes the ticket keys.** In the simulator, a client then asked its profile's first node for a new ticket, though that was the removed one, and waited 300 ms if ICMP's refusal was lost.
 - **A fleet's commit at 20,000/s** took 322, 338 and 323 µs, beside 0.6's 374, 371 and 360, in turns. That gain is not this work's, and 0.5's 295 is still missed.
 - The slow first seconds of a higher rate, and the tail on separate machines, were not traced here.
+
+## A follower that had to copy
+
+The new timing showed an old gap, at 6 of 20 runs of `scenario.TestANodeThatIsPausedUnderLoadStaysInItsGroup`, before and after. A preferred leader got its group back while a paused follower lacked entries
+whose segment it had already deleted. It now keeps the segments of the entries in its memory, for up to a minute after it returns. Any other successor still has that gap, which costs a copy and nothing else.

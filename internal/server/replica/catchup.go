@@ -139,6 +139,9 @@ func (c *catchUp) neededToCatchUp() bool {
 // A disk that has less than another reserve to spare keeps none for them.
 func (c *catchUp) keepSegments() (freed bool) {
 	slowest := c.slowestExpected()
+	if c.awaitsLead() {
+		slowest = c.tail.base.Index // The group may come with a follower that lacks entries which would soon have left the memory.
+	}
 	if slowest >= c.applied.Load() || c.Log.NeedsSpace() {
 		slowest = math.MaxUint64
 	}
@@ -146,6 +149,11 @@ func (c *catchUp) keepSegments() (freed bool) {
 	c.keeping, c.keptFor = slowest != math.MaxUint64, slowest
 	c.Log.WAL.KeepAfter(c.shard, slowest)
 	return freed
+}
+
+// awaitsLead reports whether this member is the preferred leader, has lately returned, and has yet to get its group back.
+func (c *catchUp) awaitsLead() bool {
+	return !c.isLeader() && c.preferred() == c.id && c.Runtime.Elapsed()-c.joinedAt < expectedFor*c.ElectionTimeout
 }
 
 // releaseSegments is keepSegments, if any segments are being kept.
