@@ -166,9 +166,16 @@ func (t *tries) served(now time.Duration) {
 // answered says that a node has been heard, so that the next silence begins with its first turn.
 func (t *tries) answered() { t.silence = silence{} }
 
+// empty leaves the bucket with nothing, so that the next try is a whole gap away.
+func (t *tries) empty(now time.Duration) {
+	t.spend(0, now)
+	t.debt = max(t.debt, float64(t.depth()))
+}
+
 // wentDark says that the quick probes have had no answer. Resent says that a pong has passed before, and the call has not.
 func (t *tries) wentDark(resent bool, now time.Duration) {
-	t.dialsAtOnce = now >= t.readyAt() || resent && t.depth() > 0
+	spare := min(pb.FullDepth-t.depth(), 1) // Otherwise the first of a crowd to be served would all dial.
+	t.dialsAtOnce = now >= t.allowsAt(t.depth()-1-spare) || resent && t.depth() > 0
 }
 
 // retry pays for sending a refused call again, and returns from when that may be. Last is the result for its previous refusal, or 0.
