@@ -58,8 +58,8 @@ const (
 	// The second dial comes after so many more, and each later one after twice as many.
 	probesPerDial = 4
 	// While the network holds packets for longer than an election takes, no shard can keep a leader.
-	// A client whose call is stuck then stays silent for between half of stuckSilence and all of it, so that the queue drains.
-	deposingDelay, stuckSilence = 300 * time.Millisecond, 5 * pb.LeastGap
+	// A client whose call is stuck then lets that queue drain, and comes back at a random time within stuckSilence.
+	deposingDelay, stuckSilence = 300 * time.Millisecond, 4 * pb.LeastGap
 	// A machine that has no route looks for one this often.
 	unroutedGap = 250 * time.Millisecond
 	// On a dial's turn, a probe leaves this much time for the dial to take it.
@@ -110,18 +110,18 @@ func (t *tries) metQueue(delay time.Duration, stuck bool, now time.Duration) {
 	if t.queue == 0 && t.depth() == pb.FullDepth { // No crowd is large enough to fear, and one late answer may be a stray.
 		delay = min(delay, t.gap()/2)
 	}
-	var least time.Duration
+	wait := 2 * delay
 	if stuck && delay >= deposingDelay {
-		least = host.Jitter(stuckSilence)
+		wait = delay + time.Duration(host.Random()%uint64(stuckSilence))
 	}
-	t.waitBehind(delay, least, now)
+	t.waitBehind(delay, wait, now)
 }
 
-// waitBehind empties the bucket for twice a queue's length, and at least for some time, unless there is no queue.
-func (t *tries) waitBehind(queue, least, now time.Duration) {
+// waitBehind empties the bucket for some time, unless there is no queue.
+func (t *tries) waitBehind(queue, wait, now time.Duration) {
 	if t.queue = queue; queue > 0 {
 		t.spend(0, now)
-		t.debt = max(t.debt, float64(t.depth()-1)+float64(max(2*queue, least))/float64(t.gap()))
+		t.debt = max(t.debt, float64(t.depth()-1)+float64(wait)/float64(t.gap()))
 	}
 }
 

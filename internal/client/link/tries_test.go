@@ -52,11 +52,17 @@ func TestALateAnswerEmptiesTheBucketAndSpacesTheNextTries(t *testing.T) {
 	must.Equal(t, waits[4] < 1500*time.Millisecond, true) // The silence may be a cut by now.
 }
 
-func TestAClientWhoseCallIsStuckBehindAQueueStaysSilentForLonger(t *testing.T) {
-	const now = time.Hour
-	var b tries
-	b.metQueue(deposingDelay, true, now)
-	must.Equal(t, b.readyAt()-now >= stuckSilence/2-time.Millisecond, true)
+func TestClientsWhoseCallsAreStuckBehindAQueueComeBackApart(t *testing.T) {
+	const now, clients = time.Hour, 4000
+	bySecond := map[time.Duration]int{}
+	for range clients {
+		var b tries
+		b.metQueue(deposingDelay, true, now)
+		bySecond[(b.readyAt()-now)/time.Second]++
+	}
+	for _, n := range bySecond {
+		must.Equal(t, n < clients/4, true)
+	}
 }
 
 func TestWithoutTheFullDepthEachRetryTakesATry(t *testing.T) {

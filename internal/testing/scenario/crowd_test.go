@@ -151,3 +151,20 @@ func TestAClientOfALargeFleetLeavesBlockedUDP(t *testing.T) {
 func withCapacity(c *pb.Capacity) func(*pb.ClusterMap) {
 	return func(m *pb.ClusterMap) { m.Values = slices.Insert(m.Values, 0, c.Record().Values[0]) }
 }
+
+func TestAClientOfALargeFleetStaysWithANodeThatIsOnlySlowToCommit(t *testing.T) {
+	for _, clients := range []uint64{60_000, 150_000} {
+		c := newCluster(t, withCapacity(&pb.Capacity{Clients: clients, Cores: 12}))
+		k := c.newTicketed("a", "b", "c")
+		c.RunFor(11 * time.Second)
+		nodes := map[string]bool{}
+		c.OnDatagram = func(d *machine.Datagram) {
+			if !d.Answer && len(d.Payload) > 1000 {
+				nodes[d.Flow.To] = true
+			}
+		}
+		each(c.anchors, func(s *server) { c.After(1500*time.Millisecond, s.process.Pause()) })
+		must.Equal(t, k.commitNext() > time.Second, true)
+		must.Equal(t, len(nodes), 1)
+	}
+}
