@@ -963,6 +963,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-followers-refuse-new-leader](bugs/full-followers-refuse-new-leader.md): With two nearly full disks, a new leader left its shard with no service.
 - [full-node-keeps-moved-space](bugs/full-node-keeps-moved-space.md): A full node never got back the space of replicas that had moved away.
+- [growing-keeps-commits-waiting](bugs/growing-keeps-commits-waiting.md): A split kept commits waiting for up to 200 ms, with no fault.
 - [heads-and-values-damaged](bugs/heads-and-values-damaged.md): One damaged head, and damaged values on the other two replicas, stopped the shard.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [heads-damaged-on-every-replica](bugs/heads-damaged-on-every-replica.md): One flipped bit in another head on each replica stopped the shard.
@@ -1014,6 +1015,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [commit-loop-starves-on-small-uploads](bugs/commit-loop-starves-on-small-uploads.md): A loop of `Commit` on a slow line starves if its contents are under 16 KB.
 - [one-slow-sync-ends-turns](bugs/one-slow-sync-ends-turns.md): One stall of the disks left a busy object without turns.
+- [quick-retries-take-no-try](bugs/quick-retries-take-no-try.md) (open): A near client with the full depth retries a refused call more often than its cluster has stated.
 - [turn-lapses-in-the-log](bugs/turn-lapses-in-the-log.md): On slow disks, a distant writer of a busy object lost every attempt.
 
 ## `server/wal`

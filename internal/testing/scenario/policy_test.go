@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -234,15 +235,29 @@ func TestAFleetKeepsToItsPaceThroughAnOverload(t *testing.T) {
 }
 
 func TestAFleetKeepsToItsPaceWhileNoMajorityIsUp(t *testing.T) {
-	checkPolicy(t, 4, func(f *pacedFleet) {
-		f.refuses = true
-		f.a.process.PowerOff()
-		f.b.process.PowerOff()
-		f.callAll(time.Second)
-		f.RunFor(f.length(time.Second, time.Minute))
-		f.a.losePower()
-		f.RunFor(2 * time.Second) // That is enough for its start, and an election.
-	})
+	checkPolicy(t, 4, (*pacedFleet).loseMajority)
+}
+
+func (f *pacedFleet) loseMajority() {
+	f.refuses = true
+	f.a.process.PowerOff()
+	f.b.process.PowerOff()
+	f.callAll(time.Second)
+	f.RunFor(f.length(time.Second, time.Minute))
+	f.a.losePower()
+	f.RunFor(2 * time.Second) // That is enough for its start, and an election.
+}
+
+// The terrain has the full depth, no distance, and an outage of 44 s.
+func TestANearFleetPaysForEachRetryOfARefusedCall(t *testing.T) {
+	f := newPacedFleet(t, rand.New(rand.NewPCG(22, 4)))
+	f.loseMajority()
+	f.checkThatWaitersAreServed()
+	var broken error
+	if f.overdrawn != "" {
+		broken = fmt.Errorf("the fleet had sent more than its cluster affords %s", f.overdrawn)
+	}
+	known.Issue(t, "quick-retries-take-no-try", broken)
 }
 
 func TestAFleetKeepsToItsPaceWhileItsNodesAreStarved(t *testing.T) {
