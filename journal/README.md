@@ -76,6 +76,10 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [deep-queues](deep-queues.md): Why a fleet kept a network with deep queues full, and how its clients now slow down.
 - [starved-fleets](starved-fleets.md): Why a fleet with tickets collapsed on starved nodes, and why its dials now stand by.
 - [pacing-tries](pacing-tries.md): How a client of 0.6 that is cut off spends 100 tries.
+- [stated-gap](stated-gap.md): How a cluster works out the gap and the depth that it states.
+- [policy-in-the-simulator](policy-in-the-simulator.md): The simulator's check that a fleet's tries are bounded, and that service returns.
+- [watches-by-lease](watches-by-lease.md): Why a node holds a watch by datagram until it can spare a connection.
+- [handshakes-after-an-emergency](handshakes-after-an-emergency.md): Why idle clients wait for a stated time before they get new tickets.
 - [one-bucket](one-bucket.md): One rule for all of a client's tries, and why a large fleet has only one quick one.
 - [moving-to-the-leader](moving-to-the-leader.md): How clients move to their leaders without swamping them.
 - [reconnect-storm](reconnect-storm.md): Handshakes beside live traffic, in the first release.

@@ -44,6 +44,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [gateway-told-intent-swallows-next-change](bugs/gateway-told-intent-swallows-next-change.md): A change was reported and never made, after the gateway had told a line's verdict.
 - [hopeless-command-loop-stalls-writers](bugs/hopeless-command-loop-stalls-writers.md): A loop of commands that could not win still got turns.
 - [idle-client-makes-too-old-id](bugs/idle-client-makes-too-old-id.md): A client that had lost its connection made an ID that was too old to tell.
+- [interleaved-replies-destroy-each-other](bugs/interleaved-replies-destroy-each-other.md): Two replies whose datagrams are interleaved destroy each other.
 - [late-retention-drops-at-once](bugs/late-retention-drops-at-once.md): A retention of `6m` was taken on trust, and dropped months of contents at once.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [missedsince-denies-own-submit](bugs/missedsince-denies-own-submit.md): MissedSince denied a head that was in the chain.

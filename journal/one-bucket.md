@@ -22,7 +22,7 @@ It costs a lossy link one more round trip. So once a pong has shown a loss, the 
 
 An idle client can't tell a dead node, or blocked UDP, from a crowd on a narrow network. For its first round trip it hears nothing in any of them. Nor can the cluster know that its network is narrow before a crowd has filled it.
 
-The model is `scenario.TestACrowdThatFillsTheServersOwnNetworkIsServed`: 240 clients write within a second through 300 packets a second, which the servers' links share. The limit is 3.2 s. Each row is one seed, and adds to those above it.
+The model is `scenario.TestACrowdThatFillsTheServersOwnNetworkIsServed`: 240 clients write at once, through 300 packets a second, which the servers' links share. The limit is 3.2 s. Each row is one seed, and adds to those above it.
 
 | Design | Depth 3 | Depth 2 | Depth 1 | Depth 0 |
 |---|---|---|---|---|
@@ -49,8 +49,12 @@ The landed design took 11 to 16 s over five seeds. On real processes, on a busy 
 Its failover still takes under a second. Blocked UDP costs it about 4 s, once, unless its check-in finds that first, and a lost packet costs 600 ms in place of 200. A client that has made a call in the last 10 s keeps the old times, and so does every client once `packets_per_second` says that the network can afford them.
 The 200 is a judgement: that many clients with the full depth send about 3,000 packets, which almost any line to a server passes in a few seconds. With the full depth a narrower network still drains by itself, in about ten times the limit.
 
+Three runs of each on a quiet machine then chose how long a client waits. A stuck client that came back after the queue's length and a random part of four gaps gave 98 to 99% in 16 s. One that always waited 3.5 to 7 s gave 87 to 96%.
+Waiting four or six times the queue's length after any late answer, in place of twice, sent fewer packets and gave 25 to 89%. In the same runs, 12,000 clients on a quarter of a core made 1,136, 1,435 and 1,521 commits a second, at 2.7, 2.1 and 2.1 calls each, with no dial and no unknown.
+
 ## Wrong guesses
 
+- **That a prompt pong from another node is reason enough to move.** A client with an empty bucket then moved, and sent its call again, at every gap while that call was slow. The return of 900,000 took 57 s, with 9 answers for each client. Now such a pong pays for asking the client's own node.
 - **That a late pong should make the client patient, with no help from the node.** A paused node's pongs are late too, and a cut after that healed slowly. `held_ms` tells the two apart.
 - **That a check-in shows a client to be active.** A third of an idle fleet has checked in within any 10 s, and those saved tries and dialed at once. The model took 17 to 28 s with that, and 8 without.
 - **That a refusal may cost a whole try.** A client whose first nodes were gone took over 10 s to reach the next ones.
