@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 )
@@ -69,8 +69,8 @@ If the command is interrupted, run it again.`,
 			}
 			next, err := admin.Accept(c.Ctx, plan)
 			if err == nil {
-				cli.Note(cmd, "shard %d serves. Waiting %s, until every client has heard of that", next.Id, link.PredictFor)
-				c.Timer.Reset(2*link.PredictFor + f.Timeout)
+				cli.Note(cmd, "shard %d serves. Waiting %s, until every client has heard of that", next.Id, knowledge.PredictFor)
+				c.Timer.Reset(2*knowledge.PredictFor + f.Timeout)
 				err = admin.AwaitClients(c.Ctx)
 			}
 			if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -35,7 +36,7 @@ type follower struct {
 	left          ledgerlock.Head                      // The record at the start had gone back from this version.
 	lacksContents bool                                 // The agent may lack that version's contents.
 	state         atomic.Pointer[intent.Directory]     // This is that client's state.
-	disowned      atomic.Pointer[link.Disowned]        // That client refuses these nodes.
+	disowned      atomic.Pointer[knowledge.Disowned]   // That client refuses these nodes.
 	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
 	owesReport    atomic.Bool                          // The reporter is late with its news. Each watch says so.

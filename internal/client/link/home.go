@@ -28,9 +28,9 @@ func (p *Pool) keepHomeAt(address string, direct bool) {
 	switch {
 	case p.homes == nil:
 	case direct:
-		p.homes.KeepHome(p.homeKey, address)
+		p.homes.KeepHome(p.cluster.Nodes.ProfileKey(), address)
 	default:
-		p.homes.KeepHome(p.homeKey, "")
+		p.homes.KeepHome(p.cluster.Nodes.ProfileKey(), "")
 	}
 }
 

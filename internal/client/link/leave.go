@@ -50,7 +50,7 @@ func (p *Pool) leaveSlowNode(c *conn, now time.Duration) {
 
 // slowAddress returns the address of the slow or cut-off node that the client is leaving, if it has heard of others, and otherwise "".
 func (p *Pool) slowAddress() string {
-	if c := p.main; c != nil && (errors.Is(c.doubt, errSlowNode) || errors.Is(c.doubt, errCutOff)) && c.direct && len(p.search.learned) > 0 {
+	if c := p.main; c != nil && (errors.Is(c.doubt, errSlowNode) || errors.Is(c.doubt, errCutOff)) && c.direct && len(p.cluster.Nodes.Learned) > 0 {
 		return c.address
 	}
 	return ""

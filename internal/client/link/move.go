@@ -193,8 +193,8 @@ func (p *Pool) handOver(ctx context.Context, old, c *conn) {
 	for old.doubt == nil && len(old.pending) > 0 && ctx.Err() == nil {
 		p.unlocked(func() { host.Sleep(ctx, p.rt, drainPoll) })
 	}
-	if p.keys.informant == old && c.pending != nil {
-		p.keys.informant = c
+	if c.pending != nil {
+		p.cluster.Keys.Moved(old, c)
 	}
 	p.drop(old, errMoved)
 }

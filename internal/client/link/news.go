@@ -1,58 +1,82 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// A connection begins with a greeting, which names the nodes and says whether to renew. A client without one gets it in a pong.
-// Every reply by datagram has a stamp that covers that greeting, and a client that meets a new stamp asks for it.
-// It does not close before it has the answer, since its process may never live longer than one call.
+// This file is the way from both transports to what the client knows of its cluster (package knowledge), and the way out for callers.
+// Each reply comes twice: to learnFrom, which may wait for a file and so holds no lock, and then to hear.
 
-// newsWait is how long a client that closes waits for a greeting, beyond the round trips.
-const newsWait = 2 * time.Second
-
-// news is what a client without a connection knows of its greeting. The pool's mutex guards it.
-type news struct {
-	stamp  uint32 // This went with the last greeting. It is 0 if there has been none.
-	renews bool   // That greeting said that the client may renew.
-
-	isBehind bool          // The last reply had another stamp.
-	probeAt  time.Duration // No probe asks for a greeting before then.
-
-	reviewAt time.Duration // The certificate's next review is due then.
-	reviewed renewalTerms  // The last one had these.
+// learnFrom takes the certificates and the nodes that a reply brings. The caller holds no lock.
+func (p *Pool) learnFrom(reply *pb.Reply) {
+	for _, certificate := range reply.Certificates {
+		if p.verifier.Learn(certificate) != nil { // It may be from a new CA, which the profile has by now.
+			transport.Reload(p.network)
+			_ = p.verifier.Learn(certificate) // A bad one fails the proofs that name it.
+		}
+	}
+	p.learnNodes(cmp.Or(reply.Nodes, reply.Hello.GetNodes()))
 }
 
-// renewalTerms are as in [Renewer.Review].
-type renewalTerms struct{ offered, asked bool }
+// learnNodes takes in a list, which may be nil. The caller holds no lock.
+func (p *Pool) learnNodes(list *pb.NodeList) {
+	if list == nil {
+		return
+	}
+	if list.Disowned != nil {
+		p.disowned.Hear(p.verifier.CA(), list.Disowned)
+		p.dropTicketIfDisowned()
+	}
+	if news := p.takeNodes(list); news != nil && p.memory != nil {
+		p.memory.KeepNodes(news)
+	}
+}
 
-// takeNews takes a reply from the client's own node. The list of nodes in it has been learned already.
-func (p *Pool) takeNews(f *flow, reply *pb.Reply, now time.Duration) {
-	n := &p.grams.news
-	if reply.NodesStamp == 0 {
-		return
+// takeNodes is [knowledge.Nodes.Hear] for a caller that holds no lock.
+func (p *Pool) takeNodes(list *pb.NodeList) *pb.NodeList {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.cluster.Nodes.Hear(list)
+}
+
+// hear takes the rest of what a reply says of the cluster.
+func (p *Pool) hear(reply *pb.Reply, from knowledge.Source, now time.Duration) knowledge.News {
+	p.hearAllowance(reply.GapMs, reply.Depth, now)
+	return p.cluster.Hear(reply, from, now)
+}
+
+func (p *Pool) hearAllowance(gapMs, depth uint32, now time.Duration) {
+	if p.tries.hear(gapMs, depth, now) && p.grams != nil && p.grams.ticket != nil {
+		p.keepTicket()
 	}
-	if hello := reply.Hello; hello.GetNodes() != nil {
-		if n.stamp != reply.NodesStamp {
-			p.keepTicket()
-		}
-		n.stamp, n.renews, n.isBehind = reply.NodesStamp, hello.Renews, false
-		return
-	}
-	n.isBehind = reply.NodesStamp != n.stamp
-	if n.isBehind && now >= n.probeAt && f.tag == 0 && reply.Status == pb.Reply_OK {
-		n.probeAt = now + p.tries.gap()
+}
+
+// followNews saves a new greeting, or asks the client's own node for one that it has missed.
+func (p *Pool) followNews(f *flow, news knowledge.News, reply *pb.Reply, now time.Duration) {
+	g := p.grams
+	switch {
+	case news == knowledge.NewGreeting:
+		p.keepTicket()
+	case news == knowledge.MissedGreeting && now >= g.newsProbeAt && f.tag == 0 && reply.Status == pb.Reply_OK:
+		g.newsProbeAt = now + p.tries.gap()
 		p.probe(f, now)
 	}
 }
 
-// AwaitNews fetches the greeting if a reply has shown that it has changed. It comes before the Renewer and the pool are closed.
+// newsWait is how long a client that closes waits for a greeting, beyond the round trips.
+const newsWait = 2 * time.Second
+
+// AwaitNews fetches the greeting if a reply has shown that it has changed. It comes before the Renewer and the pool are closed,
+// since the process may never live longer than one call.
 func (p *Pool) AwaitNews() {
 	p.mu.Lock()
-	isBehind := !p.closed && p.usesDatagrams() && p.grams.news.isBehind
+	isBehind := !p.closed && p.usesDatagrams() && p.cluster.Greeting.IsMissed()
 	limit := newsWait + 2*p.timing.roundTrip
 	p.mu.Unlock()
 	if isBehind {
@@ -61,21 +85,14 @@ func (p *Pool) AwaitNews() {
 	}
 }
 
-// reviewHolder has the certificate renewed as a connection would, for a client that makes none.
-// That comes before a call has its reply, since a command may close its client right after.
-func (p *Pool) reviewHolder(f *flow, reply *pb.Reply, now time.Duration) {
-	n := &p.grams.news
-	asked := reply.Renew || reply.Hello.GetRenew()
-	terms := renewalTerms{offered: n.renews || reply.Hello.GetRenews() || asked, asked: asked}
-	isNews := terms.offered && !n.reviewed.offered || terms.asked && !n.reviewed.asked
-	if p.renewer == nil || f.closed || now < n.reviewAt && !isNews {
-		return
-	}
-	p.setClock(max(reply.Keys.GetTimeMs(), reply.Hello.GetTimeMs()), now)
-	if p.clock.Load() == 0 {
-		return
-	}
-	n.reviewAt, n.reviewed = now+reviewEvery, terms
-	holder := p.grams.ticket.holder
-	p.unlocked(func() { p.renewer.Review(holder, terms.offered, terms.asked) })
-}
+// Now is [knowledge.Cluster.Now].
+func (p *Pool) Now() (now time.Time, known bool) { return p.cluster.Now(p.rt.Elapsed()) }
+
+// Clock is [knowledge.Cluster.Clock].
+func (p *Pool) Clock() time.Time { return p.cluster.Clock(p.rt.Elapsed()) }
+
+// RefuseDisowned gives the pool its knowledge of disowned nodes, which it may share with others, before its first call.
+func (p *Pool) RefuseDisowned(d *knowledge.Disowned) { p.disowned = d }
+
+// CheckNode refuses a node that the CA has disowned.
+func (p *Pool) CheckNode(name string) error { return p.disowned.Check(p.verifier.CA(), name) }

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -36,14 +36,13 @@ type Pool struct {
 	owes     func() bool // This gives a pb.Watch's OwesReport, and may be nil.
 	proofs   Proofs      // This may be nil.
 	renewer  Renewer     // This may be nil.
-	disowned *Disowned
+	disowned *knowledge.Disowned
 	seekCAAt atomic.Int64 // Until then, seekNewCA starts no renewal.
 
-	acknowledgement  func() *pb.OwnAcknowledgement // This may be nil.
-	onAnswer         func(byDatagram bool)         // This may be nil.
-	readAddresses    func() []string               // This may be nil.
-	afterClose       func()                        // This may be nil.
-	profileAddresses atomic.Pointer[[]string]      // These are sorted.
+	acknowledgement func() *pb.OwnAcknowledgement // This may be nil.
+	onAnswer        func(byDatagram bool)         // This may be nil.
+	readAddresses   func() []string               // This may be nil.
+	afterClose      func()                        // This may be nil.
 
 	mu        sync.Mutex // This guards all fields below, and every conn and call.
 	closed    bool
@@ -55,7 +54,7 @@ type Pool struct {
 	searcher  host.Signal        // This wakes the goroutine that starts dials. It is nil if none runs.
 	givenUp   []*pb.ConnectionID // Their nodes may still hold these connections.
 	lastTag   uint64
-	homeKey   string // This stands for the profile's addresses.
+	cluster   knowledge.Cluster
 	timing    timing
 	tries     tries
 	search    search
@@ -70,19 +69,14 @@ type Pool struct {
 	rationedUntil atomic.Int64 // No node's word that it rations holds after this. It is 0 until one has.
 	credits       credits      // These are those of the client's own node.
 	held          []*waiter    // These calls have waited for a credit. The oldest still may.
-
-	// What the authority has told this client.
-	clock    atomic.Int64 // This is the authority's Unix time when Elapsed was 0, in microseconds. It is 0 until the authority has said.
-	earliest atomic.Int64 // This is the earliest date for a new ID, in milliseconds.
-	keys     keyNews
 }
 
 // New returns a pool that dials one of the addresses when it is first used.
 // It passes the signing certificates that it receives to the verifier.
 func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
-	p := &Pool{rt: rt, network: network, verifier: verifier, disowned: new(Disowned)}
-	p.search = search{timing: &p.timing, tries: &p.tries, asked: true} // It has no memory to ask.
-	p.setAddresses(addresses)
+	p := &Pool{rt: rt, network: network, verifier: verifier, disowned: new(knowledge.Disowned)}
+	p.search = search{nodes: &p.cluster.Nodes, timing: &p.timing, tries: &p.tries, asked: true} // It has no memory to ask.
+	p.cluster.Nodes.SetProfile(addresses)
 	return p
 }
 
@@ -129,23 +123,11 @@ func (p *Pool) release(err error) {
 	p.waiting = nil
 }
 
-// Now is the authority's time, if a node has told it. It is never below a floor that one has named.
-func (p *Pool) Now() (now time.Time, known bool) {
-	clock := p.clock.Load()
-	return time.UnixMilli(max(time.UnixMicro(clock).Add(p.rt.Elapsed()).UnixMilli(), p.earliest.Load())), clock != 0
-}
-
 // IsConnected reports whether there is a main connection, on which a node would have announced a new floor.
 func (p *Pool) IsConnected() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.isConnected()
-}
-
-func (p *Pool) setClock(millis int64, now time.Duration) {
-	if millis > 0 {
-		p.clock.Store(time.UnixMilli(millis).Add(-now).UnixMicro())
-	}
 }
 
 // Close ends every connection and call.
@@ -192,3 +174,6 @@ func (p *Pool) countAnswer(byDatagram bool) {
 		p.onAnswer(byDatagram)
 	}
 }
+
+// Runtime returns the one that the pool was made with.
+func (p *Pool) Runtime() host.Runtime { return p.rt }

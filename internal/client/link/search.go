@@ -3,11 +3,10 @@ package link
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // search is the policy by which a client finds a main connection. It dials one address after another, without waiting
@@ -18,16 +17,13 @@ import (
 type search struct {
 	timing *timing
 	tries  *tries
+	nodes  *knowledge.Nodes
 
-	stable            []string     // These are the profile's addresses, in this client's own order.
-	learned           []string     // Nodes have named these. They may be out of this client's reach.
-	edition           uint64       // This is the edition of the list that they are from.
-	list              *pb.NodeList // This is that list, or nil if it has only the profile's addresses.
-	asked, recalling  bool         // The memory has been asked for such a list, and has yet to answer.
-	next, nextLearned int          // These count through the addresses.
-	avoid             string       // This node is the last to have failed this client.
-	leaving           string       // The client is still connected to this node, which answers but is of no use.
-	home              string       // This remembered address is dialed first. It is kept until some node greets this client.
+	asked, recalling  bool   // The memory has been asked for a list of nodes, and has yet to answer.
+	next, nextLearned int    // These count through the addresses.
+	avoid             string // This node is the last to have failed this client.
+	leaving           string // The client is still connected to this node, which answers but is of no use.
+	home              string // This remembered address is dialed first. It is kept until some node greets this client.
 	triedHome         bool
 	hasWaited         bool // Some dial has taken until the next round. One that is refused at once does not count.
 
@@ -83,16 +79,6 @@ type stuck struct {
 // clearedBy reports whether a call that was served shows the client's trouble to be over.
 func (s stuck) clearedBy(w *Call, now time.Duration) bool { return now >= s.until || w.at == s.at }
 
-func shuffled(addresses []string) []string {
-	out := make([]string, len(addresses))
-	for i, address := range addresses {
-		j := host.Random() % uint64(i+1)
-		out[i] = out[j]
-		out[j] = strings.Clone(address)
-	}
-	return out
-}
-
 // due is when the next round may start. A node with a queue of handshakes puts that off, since the others have queues too.
 func (s *search) due() time.Duration {
 	due := max(s.nextDial, s.tries.dialAt(s.besideProbes))
@@ -118,7 +104,7 @@ func (s *search) isSparing(now time.Duration) bool {
 // to avoid if there is another stable one, and over the address to skip in any case.
 func (s *search) startRound(now time.Duration, first bool, skip string) {
 	s.roundAt = now
-	if s.next++; first && s.stable[s.next%len(s.stable)] == s.avoid {
+	if s.next++; first && s.nodes.Stable[s.next%len(s.nodes.Stable)] == s.avoid {
 		s.next++
 	}
 	if s.dials++; isLongDial(s.dials) && s.inOutage() { // Otherwise it might fall to the same dead address each time.
@@ -133,12 +119,12 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	if s.dialHome(now) {
 		return
 	}
-	address := s.stable[s.next%len(s.stable)]
+	address := s.nodes.Stable[s.next%len(s.nodes.Stable)]
 	if s.isSparing(now) {
 		if s.recall(); !isLongDial(s.dials) {
-			address = s.rota.next(s.stable, s.learned, skip)
-		} else if len(s.learned) > 0 && host.Random()%3 == 0 {
-			address = s.learned[s.nextLearned%len(s.learned)]
+			address = s.rota.next(s.nodes, skip)
+		} else if len(s.nodes.Learned) > 0 && host.Random()%3 == 0 {
+			address = s.nodes.Learned[s.nextLearned%len(s.nodes.Learned)]
 		}
 		s.dial(address, now).alone = true
 		return
@@ -148,9 +134,9 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	}
 	// Otherwise a learned address never takes the turn of a stable one.
 	if s.dials > 1 || address == s.avoid || s.moves > 0 {
-		if s.recall(); len(s.learned) > 0 {
+		if s.recall(); len(s.nodes.Learned) > 0 {
 			s.nextLearned++
-			s.dial(s.learned[s.nextLearned%len(s.learned)], now)
+			s.dial(s.nodes.Learned[s.nextLearned%len(s.nodes.Learned)], now)
 		}
 	}
 }
@@ -161,7 +147,7 @@ func (s *search) dialHome(now time.Duration) bool {
 	if s.triedHome = true; tried || s.home == "" {
 		return false
 	}
-	if i := slices.Index(s.stable, s.home); i >= 0 {
+	if i := slices.Index(s.nodes.Stable, s.home); i >= 0 {
 		s.next = i
 	}
 	s.dial(s.home, now)
@@ -188,7 +174,7 @@ func (s *search) wokeLate(now, late time.Duration) bool {
 // failed takes the failure of a dial, or of its greeting. It brings the next round forward, if that was waiting for this dial.
 // Once every address has failed, and a stable one for good, it returns the reason, which ends the calls that wait.
 func (s *search) failed(now time.Duration, address string, awaited bool, err error) (refused error) {
-	if !slices.Contains(s.stable, address) {
+	if !s.nodes.IsStable(address) {
 		if address == s.home && s.dials == 1 {
 			s.nextDial = 0
 		} else {
@@ -200,14 +186,14 @@ func (s *search) failed(now time.Duration, address string, awaited bool, err err
 	s.recall()
 	s.failure = fmt.Errorf("cannot reach the cluster at %s: %w", address, err)
 	if awaited {
-		s.nextDial = min(s.nextDial, now+Backoff(s.failures-len(s.stable)+1))
+		s.nextDial = min(s.nextDial, now+Backoff(s.failures-len(s.nodes.Stable)+1))
 	}
 	if refused = refusal(address, err); refused != nil {
 		if s.refused = refused; !slices.Contains(s.refusers, address) {
 			s.refusers = append(s.refusers, address)
 		}
 	}
-	if s.refused == nil || s.failures < len(s.stable) || !s.triedLearned() {
+	if s.refused == nil || s.failures < len(s.nodes.Stable) || !s.triedLearned() {
 		return nil
 	}
 	refused, s.refused = s.refused, nil
@@ -217,7 +203,7 @@ func (s *search) failed(now time.Duration, address string, awaited bool, err err
 // triedLearned reports whether the learned addresses have had their chance. Some may never answer.
 func (s *search) triedLearned() bool {
 	const extraRounds = 8
-	return !s.recalling && s.strayed >= len(s.learned) || s.dials > len(s.learned)+extraRounds
+	return !s.recalling && s.strayed >= len(s.nodes.Learned) || s.dials > len(s.nodes.Learned)+extraRounds
 }
 
 // succeeded says that a node has greeted the client.

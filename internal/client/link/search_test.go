@@ -9,8 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -23,7 +22,7 @@ type script struct {
 
 // newScript returns a search on a LAN that dials the addresses in this order.
 func newScript(addresses ...string) *script {
-	return &script{search: search{timing: &timing{roundTrip: time.Millisecond}, tries: new(tries), stable: addresses, next: -1, asked: true}}
+	return &script{search: search{timing: &timing{roundTrip: time.Millisecond}, tries: new(tries), nodes: &knowledge.Nodes{Stable: addresses}, next: -1, asked: true}}
 }
 
 // round waits for the next round, and returns the dials that it starts.
@@ -60,7 +59,7 @@ func TestSearchPassesOverTheNodeThatFailed(t *testing.T) {
 	must.Equal(t, addressesOf(s.round()), "b")
 
 	s = newScript("a")
-	s.avoid, s.learned = "a", []string{"learned"}
+	s.avoid, s.nodes.Learned = "a", []string{"learned"}
 	must.Equal(t, addressesOf(s.round()), "a learned")
 }
 
@@ -85,7 +84,7 @@ func TestCertificateEndsTheCallsOnlyOnceEveryAddressHasFailed(t *testing.T) {
 func TestLongOutageKeepsDialsFrequentAndFew(t *testing.T) {
 	for _, refusal := range []error{nil, syscall.ECONNREFUSED} {
 		s, late := newScript("a", "b", "c"), 0
-		s.avoid, s.learned = "b", []string{"d", "e"}
+		s.avoid, s.nodes.Learned = "b", []string{"d", "e"}
 		for s.now < time.Hour {
 			before := s.now
 			started := s.round()
@@ -163,7 +162,7 @@ func TestARefusedDialDoesNotLengthenTheFirstWait(t *testing.T) {
 
 func TestTheNodeThatIsBeingLeftIsDialedLast(t *testing.T) {
 	s := newScript("gone")
-	s.learned, s.moves, s.avoid, s.leaving = []string{"useless", "far"}, 1, "useless", "useless"
+	s.nodes.Learned, s.moves, s.avoid, s.leaving = []string{"useless", "far"}, 1, "useless", "useless"
 	starts := map[string]time.Duration{}
 	for range 2 {
 		round := s.round()
@@ -174,12 +173,4 @@ func TestTheNodeThatIsBeingLeftIsDialedLast(t *testing.T) {
 	}
 	must.Equal(t, len(starts), 3)
 	must.Equal(t, starts["useless"] >= starts["far"]+time.Second/2, true)
-}
-
-func TestAnOlderListOfNodesReplacesNoNewerOne(t *testing.T) {
-	p := New(host.Real, nil, []string{"a"}, nil)
-	defer p.Close()
-	p.takeNodes(&pb.NodeList{Edition: 2, Addresses: []string{"new"}})
-	p.takeNodes(&pb.NodeList{Edition: 1, Addresses: []string{"old"}})
-	must.Equal(t, fmt.Sprint(p.search.learned), "[new]")
 }

@@ -21,7 +21,7 @@ type spreads struct {
 
 // spreadTo follows a node's request to move to an address, unless the client is better off where it is.
 func (p *Pool) spreadTo(c *conn, address string, now time.Duration) {
-	m, stable := &p.mover, p.search.stable
+	m, stable := &p.mover, p.cluster.Nodes.Stable
 	if now-m.spreads.since > forgetMoves {
 		m.spreads = spreads{since: now}
 	}
@@ -36,5 +36,5 @@ func (p *Pool) spreadTo(c *conn, address string, now time.Duration) {
 		return
 	}
 	m.spreads.followed++
-	p.startMove(c, strings.Clone(address), uint64(p.keys.generation), 0)
+	p.startMove(c, strings.Clone(address), uint64(p.cluster.Keys.Newest()), 0)
 }

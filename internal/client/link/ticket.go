@@ -29,8 +29,6 @@ const (
 	checkInEvery = 30 * time.Second
 	// A link with a round trip this long may be metered, so its client waits so many times as long.
 	distantFrom, distantCheckIns = 50 * time.Millisecond, 8
-	// The certificate is reviewed at most this often, unless a node asks for that.
-	reviewEvery = time.Minute
 )
 
 // ChecksInWithin bounds the time in which an idle client hears of a change, if its node answers.
@@ -169,7 +167,7 @@ func (p *Pool) loadTicket() {
 	g, t := p.grams, new(ticket)
 	var err error
 	p.unlocked(func() {
-		t.holder, t.disowned = g.credentials.Current(), p.disownedNames()
+		t.holder, t.disowned = g.credentials.Current(), p.disowned.Names(p.verifier.CA())
 		if err = json.Unmarshal(g.store.Load(p.binding(t.holder, t.disowned)), &t.saved); err == nil {
 			t.Client, err = datagram.NewClient(t.saved.Sealed, t.saved.Keys)
 		}
@@ -180,9 +178,9 @@ func (p *Pool) loadTicket() {
 	if now, s := p.rt.Elapsed(), &t.saved; err == nil && g.loading && !p.closed {
 		g.setDate(p.rt.Now().Add(s.Skew).UnixMilli(), now)
 		g.ticket, g.renewAt, g.address, g.direct = t, s.RenewAt, s.Address, s.Direct
-		g.news.stamp, g.news.renews, g.heardAt = s.NodesStamp, s.Renews, now
+		p.cluster.Greeting.Stamp, p.cluster.Greeting.Renews, g.heardAt = s.NodesStamp, s.Renews, now
 		if p.homes != nil && s.Direct {
-			if home := p.homes.Home(p.homeKey); home != "" {
+			if home := p.homes.Home(p.cluster.Nodes.ProfileKey()); home != "" {
 				g.address = home
 			}
 		}
@@ -209,8 +207,8 @@ func (p *Pool) saveTicket() {
 		if t := g.ticket; t != nil {
 			s := t.saved
 			s.RenewAt, s.Skew, s.Proven = g.renewAt, g.date(p.rt.Elapsed()).Sub(p.rt.Now()), g.path.stage != unproven
-			s.Address, s.Direct, s.RoundTrip, s.Renews, s.NodesStamp = g.address, g.direct, p.timing.roundTrip, g.news.renews, g.news.stamp
-			if list := p.search.list; list != nil {
+			s.Address, s.Direct, s.RoundTrip, s.Renews, s.NodesStamp = g.address, g.direct, p.timing.roundTrip, p.cluster.Greeting.Renews, p.cluster.Greeting.Stamp
+			if list := p.cluster.Nodes.List(); list != nil {
 				s.Nodes, _ = list.MarshalVT() // The message has no field that can fail to encode.
 			}
 			s.LostParts, s.Allowance, s.Unheard = g.lostParts, p.tries.stated, g.unheard
@@ -268,7 +266,7 @@ func (p *Pool) dropTicketIfDisowned() {
 	if p.grams == nil {
 		return
 	}
-	names := p.disownedNames()
+	names := p.disowned.Names(p.verifier.CA())
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if t := p.grams.ticket; t != nil && t.disowned != names {
@@ -310,7 +308,7 @@ func (p *Pool) noteConnection() {
 
 // takeTicket takes the answer to that. The caller holds no lock.
 func (p *Pool) takeTicket(c *conn, reply *pb.Reply) {
-	disowned := p.disownedNames()
+	disowned := p.disowned.Names(p.verifier.CA())
 	t, err := newTicket(c, reply.Ticket)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -326,7 +324,7 @@ func (p *Pool) takeTicket(c *conn, reply *pb.Reply) {
 		g.toldToWait = g.askAt-now > askEvery
 		return
 	}
-	t.disowned, g.ticket, g.renewAt, g.news.renews = disowned, t, t.saved.RenewAt, c.renews
+	t.disowned, g.ticket, g.renewAt, p.cluster.Greeting.Renews = disowned, t, t.saved.RenewAt, c.renews
 	g.setDate(reply.Ticket.TimeMs, now)
 	p.tries.hear(reply.GapMs, reply.Depth, now)
 	p.keepTicket()

@@ -53,7 +53,7 @@ func (p *Pool) passOnRefusal(refused error) {
 		return
 	}
 	silent.trouble = fmt.Errorf("%w, and another: %w", errSilent, refused)
-	if slices.Contains(s.refusers, silent.address) || 2*len(s.refusers) > len(s.stable) {
+	if slices.Contains(s.refusers, silent.address) || 2*len(s.refusers) > len(s.nodes.Stable) {
 		silent.failAll(refused, true)
 		p.drop(silent, errSilent)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
@@ -91,9 +92,9 @@ func UseSavedNodes(pool *link.Pool, p *profile.Profile) {
 }
 
 // disownedOf keeps the names of disowned nodes in a client's state directory, unless it shares another's.
-func (s *Client) disownedOf(own *pki.Credentials) *link.Disowned {
+func (s *Client) disownedOf(own *pki.Credentials) *knowledge.Disowned {
 	if s.SharedState != nil {
-		return new(link.Disowned)
+		return new(knowledge.Disowned)
 	}
-	return &link.Disowned{Dir: s.stateDirOf(own)}
+	return &knowledge.Disowned{Dir: s.stateDirOf(own)}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -44,7 +45,7 @@ type Client struct {
 	// PlainReads asks for contents in their plain form, so that a simulation has readers like those of earlier releases.
 	PlainReads bool
 	// Disowned is what the client knows of disowned nodes. If it is nil, NewPool sets it to what the state directory has.
-	Disowned *link.Disowned
+	Disowned *knowledge.Disowned
 	// SharedState replaces the directory with one that other clients of the cluster use too, and that the client never closes.
 	SharedState *intent.Directory
 	// Isolated makes the client share no checked signatures or certificates, addresses of nodes or limit on dials with the others

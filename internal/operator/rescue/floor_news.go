@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -15,7 +15,7 @@ func (a *Admin) AwaitClients(ctx context.Context) error {
 	if err != nil || !v.Map.ServesClients() {
 		return err
 	}
-	if !host.Sleep(ctx, a.Runtime, link.PredictFor+dialTimeout*a.election) { // The second part is for the map to reach every node.
+	if !host.Sleep(ctx, a.Runtime, knowledge.PredictFor+dialTimeout*a.election) { // The second part is for the map to reach every node.
 		return fmt.Errorf("waiting for the clients to hear of the new floor: %w", context.Cause(ctx))
 	}
 	return nil

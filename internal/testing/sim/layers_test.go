@@ -23,7 +23,7 @@ var (
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "store/pebblefs", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"nodeenv"}, {"access"}, {"call"}, {"frontend"},
 		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"session"}, {"adminapi", "contact", "issuer", "redact", "resume", "route", "tickets", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
-	client = append(under("client", [][]string{{"strictjson", "tpm", "turn"}, {"intent", "link", "profile"}, {"envelope", "manage"}, {"approval"}, {"fleet", "listing", "records", "renewal"}, {"setup"}}), []string{adminLibrary}, []string{library})
+	client = append(under("client", [][]string{{"knowledge", "strictjson", "tpm", "turn"}, {"intent", "link", "profile"}, {"envelope", "manage"}, {"approval"}, {"fleet", "listing", "records", "renewal"}, {"setup"}}), []string{adminLibrary}, []string{library})
 )
 
 // The public packages, from internal/.

@@ -1,4 +1,4 @@
-package link
+package knowledge
 
 import (
 	"fmt"
@@ -26,16 +26,12 @@ type Disowned struct {
 	saved bool // The file has all of the names.
 }
 
-// RefuseDisowned gives the pool such knowledge, which it may share with others, before its first call.
-func (p *Pool) RefuseDisowned(d *Disowned) { p.disowned = d }
-
-// CheckNode refuses a node that the CA has disowned.
-func (p *Pool) CheckNode(name string) error {
-	d := p.disowned
+// Check refuses a node that the CA has disowned.
+func (d *Disowned) Check(ca *pki.CA, name string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.file != "" || d.Dir != nil {
-		d.useCA(p.verifier.CA().Current())
+		d.useCA(ca.Current())
 	}
 	if slices.Contains(d.names, name) {
 		return fmt.Errorf("%w: it is that of %s, which has been removed from the cluster", transport.ErrCertificate, name)
@@ -46,21 +42,21 @@ func (p *Pool) CheckNode(name string) error {
 // AddFrom takes in the names that a client's own certificate has.
 func (d *Disowned) AddFrom(own *pki.Credentials) {
 	if news := new(pb.DisownedNodes); news.UnmarshalVT(own.Disowned()) == nil && len(news.Names) > 0 {
-		d.add(own.CA.Current(), news)
+		d.Hear(own.CA, news)
 	}
 }
 
-// disownedNames returns all that the client knows of, as one text.
-func (p *Pool) disownedNames() string {
-	d := p.disowned
+// Names returns all that the client knows of, as one text.
+func (d *Disowned) Names(ca *pki.CA) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.useCA(p.verifier.CA().Current())
+	d.useCA(ca.Current())
 	return strings.Join(d.names, " ")
 }
 
-// add takes in some names, if the CA has signed them.
-func (d *Disowned) add(ca *pki.CA, news *pb.DisownedNodes) {
+// Hear takes in some names, if the CA has signed them.
+func (d *Disowned) Hear(ca *pki.CA, news *pb.DisownedNodes) {
+	ca = ca.Current()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.useCA(ca)
