@@ -55,6 +55,14 @@ func (p *Pool) Recall(ctx context.Context) bool {
 	return p.memory != nil && p.takeNodes(p.memory.Nodes(ctx)) != nil && len(p.Addresses()) > before
 }
 
+// recallAddresses has the memory asked in the background, unless it has been.
+func (p *Pool) recallAddresses() {
+	p.search.recall()
+	if p.search.actions.recall {
+		p.act()
+	}
+}
+
 // recall is the goroutine that asks the memory for the search.
 func (p *Pool) recall() {
 	p.takeNodes(p.memory.Nodes(context.Background()))

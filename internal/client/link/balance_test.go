@@ -72,13 +72,13 @@ func TestManyHeldCallsDoNotAllBeginWhenTheRationingEnds(t *testing.T) {
 
 func TestTheReplayOfACreditGivesNone(t *testing.T) {
 	p, f := New(host.Real, nil, nil, nil), new(flow)
-	p.grams = new(datagrams)
+	p.UseDatagrams(nil, nil)
 	p.grams.own = f
 	p.credits.of[NewWrite] = *rationedBalance()
 	b := &p.credits.of[NewWrite]
 	all := []*waiter{b.holdOne(0, 0), b.holdOne(0, 0), b.holdOne(0, 0)}
 	for _, number := range []uint64{7, 7, 6, 8} {
-		p.takeDatagram(f, 1, &pb.Reply{Credit: &pb.Credit{Calls: 1, LapseMs: 500, Number: number}})
+		p.grams.takeDatagram(f, 1, &pb.Reply{Credit: &pb.Credit{Calls: 1, LapseMs: 500, Number: number}})
 	}
 	must.Equal(t, countGranted(all), 2)
 }

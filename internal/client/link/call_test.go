@@ -22,7 +22,7 @@ func TestACallThatEndsInTheMiddleOfATryNamesItsLastRefusal(t *testing.T) {
 		"slow disk": {holdUp: "slow disk"},
 		"serve":     {trouble: errors.New(`the node cannot serve: "the disk is full"`)},
 	} {
-		w := &Call{pool: &Pool{rt: stoppedClock{}}, tries: 1, request: new(pb.Request), reply: &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: refusal}}
+		w := &Call{pool: &Pool{core: core{rt: stoppedClock{}}}, tries: 1, request: new(pb.Request), reply: &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: refusal}}
 		w.replied.Store(true)
 		ctx, cancel := context.WithCancel(t.Context())
 		if _, _, err := w.Advance(ctx); err != nil {

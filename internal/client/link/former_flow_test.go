@@ -19,10 +19,10 @@ func TestTheFormerFlowStaysOpenForAReplyAfterAMove(t *testing.T) {
 	g.other = &flow{address: "b", cancel: func() {}, tag: 1, copies: 1, probedAt: now}
 	g.pending = []*Call{{wake: host.Real.NewSignal(), copies: 1, copiedAt: now}}
 
-	p.takePong(g.other, new(pb.Reply), now)
+	g.takePong(g.other, new(pb.Reply), now)
 	must.Equal(t, g.address, "b")
-	wait := p.closeProbe(now)
+	wait := p.tender.closeProbe(now)
 	must.Equal(t, former.closed, false)
-	p.closeProbe(now + wait)
+	p.tender.closeProbe(now + wait)
 	must.Equal(t, former.closed, true)
 }

@@ -23,7 +23,7 @@ func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for takesLease := p.grams != nil; ; {
-		request.GetWatch().TakesLease = takesLease && p.grams.keepers <= pb.MaxLeased
+		request.GetWatch().TakesLease = takesLease && p.tender.keepers <= pb.MaxLeased
 		reply, err := p.hold(ctx, request, heartbeat)
 		switch {
 		case errors.Is(err, errMoved):

@@ -24,13 +24,13 @@ func (p *Pool) keepHome(c *conn) {
 	}
 }
 
-func (p *Pool) keepHomeAt(address string, direct bool) {
+func (c *core) keepHomeAt(address string, direct bool) {
 	switch {
-	case p.homes == nil:
+	case c.homes == nil:
 	case direct:
-		p.homes.KeepHome(p.cluster.Nodes.ProfileKey(), address)
+		c.homes.KeepHome(c.cluster.Nodes.ProfileKey(), address)
 	default:
-		p.homes.KeepHome(p.cluster.Nodes.ProfileKey(), "")
+		c.homes.KeepHome(c.cluster.Nodes.ProfileKey(), "")
 	}
 }
 

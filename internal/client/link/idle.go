@@ -134,3 +134,10 @@ func (p *Pool) ping() {
 	limit := p.timing.dial(p.search.dials)
 	p.unlocked(func() { _ = p.Connect(context.Background(), limit) })
 }
+
+// letGo closes the main connection, which has done nothing wrong. The next search starts at the client's home.
+func (p *Pool) letGo(why error) {
+	p.drop(p.main, why)
+	p.inTouch()
+	p.search.home, p.search.triedHome, p.search.avoid = "", false, ""
+}

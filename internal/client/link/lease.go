@@ -272,3 +272,6 @@ func (p *Pool) endLeaseOn(f *flow) {
 	}
 	l.wakeAll()
 }
+
+// holdsLease reports whether a node is known to hold some of the client's watches by the lease.
+func (p *Pool) holdsLease() bool { return p.lease.flow != nil }

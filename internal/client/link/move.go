@@ -188,7 +188,7 @@ func (p *Pool) dialAndGreet(ctx context.Context, address string, timeout time.Du
 func (p *Pool) handOver(ctx context.Context, old, c *conn) {
 	p.main, p.mover.leaving = c, old
 	p.stopSearch()
-	p.noteConnection()
+	p.tender.noteConnection()
 	old.failWatches(errMoved)
 	for old.doubt == nil && len(old.pending) > 0 && ctx.Err() == nil {
 		p.unlocked(func() { host.Sleep(ctx, p.rt, drainPoll) })

@@ -31,7 +31,7 @@ func (p *Pool) learnNodes(list *pb.NodeList) {
 	}
 	if list.Disowned != nil {
 		p.disowned.Hear(p.verifier.CA(), list.Disowned)
-		p.dropTicketIfDisowned()
+		p.tender.dropTicketIfDisowned()
 	}
 	if news := p.takeNodes(list); news != nil && p.memory != nil {
 		p.memory.KeepNodes(news)
@@ -51,21 +51,20 @@ func (p *Pool) hear(reply *pb.Reply, from knowledge.Source, now time.Duration) k
 	return p.cluster.Hear(reply, from, now)
 }
 
-func (p *Pool) hearAllowance(gapMs, depth uint32, now time.Duration) {
-	if p.tries.hear(gapMs, depth, now) && p.grams != nil && p.grams.ticket != nil {
-		p.keepTicket()
+// hearDatagram is hear for an expected reply that a flow has brought.
+func (p *Pool) hearDatagram(f *flow, reply *pb.Reply, now time.Duration) knowledge.News {
+	news := p.hear(reply, knowledge.Source{OwnNode: f == p.grams.own}, now)
+	p.takeLeased(f, reply)
+	p.redialing.hear(reply)
+	if reply.WantsProofs {
+		p.tender.needConnection(now)
 	}
+	return news
 }
 
-// followNews saves a new greeting, or asks the client's own node for one that it has missed.
-func (p *Pool) followNews(f *flow, news knowledge.News, reply *pb.Reply, now time.Duration) {
-	g := p.grams
-	switch {
-	case news == knowledge.NewGreeting:
-		p.keepTicket()
-	case news == knowledge.MissedGreeting && now >= g.newsProbeAt && f.tag == 0 && reply.Status == pb.Reply_OK:
-		g.newsProbeAt = now + p.tries.gap()
-		p.probe(f, now)
+func (p *Pool) hearAllowance(gapMs, depth uint32, now time.Duration) {
+	if p.tries.hear(gapMs, depth, now) && p.grams != nil && p.grams.ticket != nil {
+		p.tender.keepTicket()
 	}
 }
 

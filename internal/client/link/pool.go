@@ -1,6 +1,7 @@
 // Package link is a client's connections to its cluster. It delivers a request until some node answers it.
 //
 // Small calls go as datagrams, once the pool has a ticket and has seen that they pass (datagrams.go). It then needs no connection.
+// The tender gets that ticket (tender.go). Each of these two declares what it needs of the pool, and transports.go joins them to it.
 //
 // For all else, a pool has one main connection, at first to any node and later to its leader (move.go). A busy pool has more (routes.go).
 // Each connection has a goroutine that reads it. Nothing else runs while no reply is owed: the calls that wait
@@ -24,8 +25,9 @@ import (
 // ErrClosed ends the calls of a pool that has been closed.
 var ErrClosed = errors.New("the client is closed")
 
-// Pool is safe for concurrent use.
-type Pool struct {
+// core is what a pool, its datagrams and its tender share.
+type core struct {
+	// These never change after the first call.
 	rt       host.Runtime
 	network  transport.Network
 	verifier *proof.Verifier
@@ -37,15 +39,29 @@ type Pool struct {
 	proofs   Proofs      // This may be nil.
 	renewer  Renewer     // This may be nil.
 	disowned *knowledge.Disowned
-	seekCAAt atomic.Int64 // Until then, seekNewCA starts no renewal.
 
 	acknowledgement func() *pb.OwnAcknowledgement // This may be nil.
 	onAnswer        func(byDatagram bool)         // This may be nil.
 	readAddresses   func() []string               // This may be nil.
 	afterClose      func()                        // This may be nil.
 
-	mu        sync.Mutex // This guards all fields below, and every conn and call.
-	closed    bool
+	mu      sync.Mutex // This guards the fields below, the state of those three, and every conn, flow and call.
+	closed  bool
+	cluster knowledge.Cluster
+
+	// These policies do no I/O, and both transports consult them.
+	timing timing
+	tries  tries
+	search search
+	leaver leaver
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	core
+	grams  *datagrams // This is nil if every call goes over TLS. The pointer never changes after the first call.
+	tender *tender    // This is nil if that is.
+
 	main      *conn              // This is nil if there is no main connection.
 	waiting   []*Call            // These calls wait for a main connection.
 	absence   host.Signal        // This wakes the goroutine that replaces a lost main connection. It is nil if none runs.
@@ -54,17 +70,12 @@ type Pool struct {
 	searcher  host.Signal        // This wakes the goroutine that starts dials. It is nil if none runs.
 	givenUp   []*pb.ConnectionID // Their nodes may still hold these connections.
 	lastTag   uint64
-	cluster   knowledge.Cluster
-	timing    timing
-	tries     tries
-	search    search
 	routes    routes
 	mover     mover
-	leaver    leaver
 	lease     lease
 	redialing redialing
-	grams     *datagrams // This is nil if every call goes over TLS. The pointer never changes after the first call.
 
+	seekCAAt      atomic.Int64 // Until then, seekNewCA starts no renewal.
 	lastArrival   atomic.Int64 // A part of a large reply last came then.
 	rationedUntil atomic.Int64 // No node's word that it rations holds after this. It is 0 until one has.
 	credits       credits      // These are those of the client's own node.
@@ -74,16 +85,16 @@ type Pool struct {
 // New returns a pool that dials one of the addresses when it is first used.
 // It passes the signing certificates that it receives to the verifier.
 func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
-	p := &Pool{rt: rt, network: network, verifier: verifier, disowned: new(knowledge.Disowned)}
+	p := &Pool{core: core{rt: rt, network: network, verifier: verifier, disowned: new(knowledge.Disowned)}}
 	p.search = search{nodes: &p.cluster.Nodes, timing: &p.timing, tries: &p.tries, asked: true} // It has no memory to ask.
 	p.cluster.Nodes.SetProfile(addresses)
 	return p
 }
 
 // unlocked runs f, which may wait, without the mutex.
-func (p *Pool) unlocked(f func()) {
-	p.mu.Unlock()
-	defer p.mu.Lock()
+func (c *core) unlocked(f func()) {
+	c.mu.Unlock()
+	defer c.mu.Lock()
 	f()
 }
 
@@ -158,8 +169,8 @@ func (p *Pool) Close() {
 		p.drop(p.main, ErrClosed)
 	}
 	if p.grams != nil {
-		p.closeDatagrams()
-		p.awaitSave()
+		p.grams.close()
+		p.tender.awaitSave()
 	}
 }
 
@@ -169,9 +180,9 @@ func (p *Pool) AfterClose(f func()) { p.afterClose = f }
 // OnAnswer has a function told how each reply to a call has come. It must not wait. It comes before the first call.
 func (p *Pool) OnAnswer(count func(byDatagram bool)) { p.onAnswer = count }
 
-func (p *Pool) countAnswer(byDatagram bool) {
-	if p.onAnswer != nil {
-		p.onAnswer(byDatagram)
+func (c *core) noteAnswered(byDatagram bool) {
+	if c.onAnswer != nil {
+		c.onAnswer(byDatagram)
 	}
 }
 

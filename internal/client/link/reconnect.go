@@ -8,7 +8,7 @@ var errReplaced = errors.New("the profile has been replaced")
 func (p *Pool) Reconnect() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.dropTicket(p.rt.Elapsed())
+	p.tender.dropTicket(p.rt.Elapsed())
 	for _, l := range p.routes.leaders {
 		if l.conn != nil {
 			p.drop(l.conn, errReplaced)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -36,18 +35,6 @@ func (p *Pool) shown() *pki.Credentials {
 func (p *Pool) reviewCertificate(c *conn, asked bool) {
 	if c.shown != nil && p.cluster.KnowsTime() {
 		p.renewer.Review(c.shown, c.renews || asked, asked)
-	}
-}
-
-// reviewHolder has the certificate renewed as a connection would, for a client that makes none.
-// That comes before a call has its reply, since a command may close its client right after.
-func (p *Pool) reviewHolder(reply *pb.Reply, now time.Duration) {
-	if p.renewer == nil {
-		return
-	}
-	if terms, due := p.cluster.TakeReview(reply, now); due {
-		holder := p.grams.ticket.holder
-		p.unlocked(func() { p.renewer.Review(holder, terms.Offered, terms.Asked) })
 	}
 }
 

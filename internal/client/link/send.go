@@ -96,11 +96,11 @@ func (p *Pool) write(c *conn, w *Call, now time.Duration) {
 }
 
 // patienceOf is the time that a call has left, in milliseconds, or 0 if that is not known.
-func (p *Pool) patienceOf(w *Call) uint32 {
+func (c *core) patienceOf(w *Call) uint32 {
 	if w.deadline.IsZero() {
 		return 0
 	}
-	return uint32(min(max(w.deadline.Sub(p.rt.Now()).Milliseconds(), 1), math.MaxUint32))
+	return uint32(min(max(w.deadline.Sub(c.rt.Now()).Milliseconds(), 1), math.MaxUint32))
 }
 
 // withdraw spares the node the copies of a read that it has yet to answer, once the call has ended.
@@ -119,8 +119,8 @@ func (p *Pool) Tell(request *pb.Request) {
 		p.lastTag++
 		request.Tag = p.lastTag
 		c.wire.Send(request)
-	} else if !p.closed {
-		p.tellByDatagram(request)
+	} else if !p.closed && p.grams != nil {
+		p.grams.tell(request)
 	}
 }
 
