@@ -20,16 +20,13 @@ type Memory interface {
 // Remember gives the pool a memory, before its first call.
 func (p *Pool) Remember(m Memory) { p.memory, p.search.asked = m, false }
 
-// FollowAddresses gives the pool a way to read its profile's addresses again, before its first call. That may wait.
-func (p *Pool) FollowAddresses(read func() []string) { p.readAddresses = read }
-
 // rereadAddresses follows each dial that has failed. An admin may have edited the profile, or another process have kept a newer list.
 // The caller holds no lock.
 func (p *Pool) rereadAddresses() {
 	var addresses []string
 	var kept *pb.NodeList
-	if p.readAddresses != nil {
-		addresses = p.readAddresses()
+	if p.ReadAddresses != nil {
+		addresses = p.ReadAddresses()
 	}
 	if p.memory != nil {
 		kept = p.memory.Nodes(context.Background())
@@ -80,4 +77,45 @@ func (p *Pool) Addresses() []string {
 		return slices.Insert(slices.DeleteFunc(all, func(address string) bool { return address == c.address }), 0, c.address)
 	}
 	return all
+}
+
+// A client's home is a node that it has reached by that node's own address, and that has answered it without forwarding.
+// The next process dials it first, so a fleet that restarts need not move again.
+
+// HomeMemory keeps the address of the home for the next process. Its methods never wait.
+// The key stands for the profile's addresses: whoever changes those may want the client to take another way.
+type HomeMemory interface {
+	// Home returns "" if it has none for the key.
+	Home(key string) (address string)
+	// KeepHome forgets the home if the address is "".
+	KeepHome(key, address string)
+}
+
+// keepHome remembers a connection's node. If that is nil or not direct, it forgets the home.
+func (p *Pool) keepHome(c *conn) {
+	if c == nil {
+		p.keepHomeAt("", false)
+	} else {
+		p.keepHomeAt(c.address, c.direct)
+	}
+}
+
+func (c *core) keepHomeAt(address string, direct bool) {
+	switch {
+	case c.Homes == nil:
+	case direct:
+		c.Homes.KeepHome(c.cluster.Nodes.ProfileKey(), address)
+	default:
+		c.Homes.KeepHome(c.cluster.Nodes.ProfileKey(), "")
+	}
+}
+
+// checkHome forgets a home that another node has beaten to the greeting, so that it slows no later start.
+func (p *Pool) checkHome(main *conn) {
+	if s := &p.search; s.home != "" {
+		if s.home != main.address {
+			p.keepHome(nil)
+		}
+		s.home = ""
+	}
 }

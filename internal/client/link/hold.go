@@ -59,11 +59,11 @@ func (p *Pool) makeRoom(ctx context.Context) bool {
 
 // NameAgent has a watch name the client's agent, and returns it. It returns nil if there is no agent, or no watch.
 func (p *Pool) NameAgent(watch *pb.Watch, heartbeat time.Duration) *pb.Watch {
-	if watch == nil || p.agent == "" {
+	if watch == nil || p.Agent == "" {
 		return nil
 	}
-	watch.Agent, watch.HeartbeatMs = p.agent, uint32(min(heartbeat, outOfTouch).Milliseconds())
-	watch.OwesReport = p.owes != nil && p.owes()
+	watch.Agent, watch.HeartbeatMs = p.Agent, uint32(min(heartbeat, outOfTouch).Milliseconds())
+	watch.OwesReport = p.OwesReport != nil && p.OwesReport()
 	return watch
 }
 

@@ -117,7 +117,7 @@ func (p *Pool) testIdle() {
 // staysWith waits, and reports whether a connection, which may be nil, is then still the main one.
 func (p *Pool) staysWith(c *conn, d time.Duration) bool {
 	step := d
-	if p.renewer != nil {
+	if p.Renewer != nil {
 		step = rereadProfile
 	}
 	for ; d > 0 && !p.closed; d -= step {
@@ -140,4 +140,20 @@ func (p *Pool) letGo(why error) {
 	p.drop(p.main, why)
 	p.inTouch()
 	p.search.home, p.search.triedHome, p.search.avoid = "", false, ""
+}
+
+var errGoneCold = errors.New("the client has let go of its sockets")
+
+// GoCold makes the pool that of a client which has been idle for several rotations, and whose sockets are gone. It is for benchmarks.
+func (p *Pool) GoCold() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cluster.Keys.Forget()
+	p.tries.activeAt = 0
+	if p.main != nil {
+		p.letGo(errGoneCold)
+	}
+	if g := p.grams; g != nil && len(g.pending) == 0 {
+		g.closeFlows()
+	}
 }

@@ -23,12 +23,7 @@ type lease struct {
 	renewing bool
 	invited  bool          // The node has asked the client to connect, and no watcher has tried that since.
 	failedAt time.Duration // The last such try failed then, unless this is 0.
-
-	onHeld func() // This may be nil.
 }
-
-// OnLease has a function told whenever a node says that it holds a watch by the lease. It must not wait. It comes before the first call.
-func (p *Pool) OnLease(onHeld func()) { p.lease.onHeld = onHeld }
 
 // WatchState says what a watch without a connection is to do next.
 type WatchState uint8
@@ -105,8 +100,8 @@ func (p *Pool) nameLease(standIn *pb.Watch) *pb.Watch {
 	if l.id == 0 {
 		l.id = newTag()
 	}
-	if p.agent != "" {
-		standIn.Place = p.place
+	if p.Agent != "" {
+		standIn.Place = p.Place
 	}
 	standIn.Lease = l.id
 	standIn.WouldConnect = l.failedAt == 0 || p.rt.Elapsed()-l.failedAt > outOfTouch/10
@@ -227,8 +222,8 @@ func (p *Pool) takeLeased(f *flow, reply *pb.Reply) {
 			w.state = Unheld
 		}
 	}
-	if l.onHeld != nil && len(reply.Leased.Held) > 0 {
-		l.onHeld()
+	if p.OnLease != nil && len(reply.Leased.Held) > 0 {
+		p.OnLease()
 	}
 	l.flow = f
 	l.renewAt = p.rt.Elapsed() + every/2 + host.Jitter(every/2)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/knowledge"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -30,7 +31,7 @@ func (p *Pool) learnNodes(list *pb.NodeList) {
 		return
 	}
 	if list.Disowned != nil {
-		p.disowned.Hear(p.verifier.CA(), list.Disowned)
+		p.Disowned.Hear(p.verifier.CA(), list.Disowned)
 		p.tender.dropTicketIfDisowned()
 	}
 	if news := p.takeNodes(list); news != nil && p.memory != nil {
@@ -90,8 +91,26 @@ func (p *Pool) Now() (now time.Time, known bool) { return p.cluster.Now(p.rt.Ela
 // Clock is [knowledge.Cluster.Clock].
 func (p *Pool) Clock() time.Time { return p.cluster.Clock(p.rt.Elapsed()) }
 
-// RefuseDisowned gives the pool its knowledge of disowned nodes, which it may share with others, before its first call.
-func (p *Pool) RefuseDisowned(d *knowledge.Disowned) { p.disowned = d }
-
 // CheckNode refuses a node that the CA has disowned.
-func (p *Pool) CheckNode(name string) error { return p.disowned.Check(p.verifier.CA(), name) }
+func (p *Pool) CheckNode(name string) error { return p.Disowned.Check(p.verifier.CA(), name) }
+
+// Verify returns the statement that a proof in one of the pool's replies attests.
+func (p *Pool) Verify(attested *pb.Proof) (proof.Statement, error) {
+	return p.verifier.Verify(attested)
+}
+
+// showProofs answers a node that waits for an admin's word, and ignores the replies. The caller holds no lock.
+func (p *Pool) showProofs(c *conn) {
+	if p.Proofs == nil {
+		return
+	}
+	p.rt.Go(func() {
+		proofs := p.Proofs(context.Background())
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, shown := range proofs {
+			p.lastTag++
+			c.wire.Send(&pb.Request{Tag: p.lastTag, Call: &pb.Request_ShowProof{ShowProof: shown}})
+		}
+	})
+}

@@ -31,19 +31,8 @@ type core struct {
 	rt       host.Runtime
 	network  transport.Network
 	verifier *proof.Verifier
-	memory   Memory      // This may be nil.
-	homes    HomeMemory  // This may be nil.
-	place    *pb.Place   // This may be nil.
-	agent    string      // This is as in a pb.Watch, and may be empty.
-	owes     func() bool // This gives a pb.Watch's OwesReport, and may be nil.
-	proofs   Proofs      // This may be nil.
-	renewer  Renewer     // This may be nil.
-	disowned *knowledge.Disowned
-
-	acknowledgement func() *pb.OwnAcknowledgement // This may be nil.
-	onAnswer        func(byDatagram bool)         // This may be nil.
-	readAddresses   func() []string               // This may be nil.
-	afterClose      func()                        // This may be nil.
+	memory   Memory // This may be nil.
+	Options
 
 	mu      sync.Mutex // This guards the fields below, the state of those three, and every conn, flow and call.
 	closed  bool
@@ -85,7 +74,7 @@ type Pool struct {
 // New returns a pool that dials one of the addresses when it is first used.
 // It passes the signing certificates that it receives to the verifier.
 func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
-	p := &Pool{core: core{rt: rt, network: network, verifier: verifier, disowned: new(knowledge.Disowned)}}
+	p := &Pool{core: core{rt: rt, network: network, verifier: verifier, Options: Options{Disowned: new(knowledge.Disowned)}}}
 	p.search = search{nodes: &p.cluster.Nodes, timing: &p.timing, tries: &p.tries, asked: true} // It has no memory to ask.
 	p.cluster.Nodes.SetProfile(addresses)
 	return p
@@ -143,8 +132,8 @@ func (p *Pool) IsConnected() bool {
 
 // Close ends every connection and call.
 func (p *Pool) Close() {
-	if p.afterClose != nil {
-		defer p.afterClose()
+	if p.AfterClose != nil {
+		defer p.AfterClose()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -174,15 +163,9 @@ func (p *Pool) Close() {
 	}
 }
 
-// AfterClose has a function called at the end of Close. It comes before the first call.
-func (p *Pool) AfterClose(f func()) { p.afterClose = f }
-
-// OnAnswer has a function told how each reply to a call has come. It must not wait. It comes before the first call.
-func (p *Pool) OnAnswer(count func(byDatagram bool)) { p.onAnswer = count }
-
 func (c *core) noteAnswered(byDatagram bool) {
-	if c.onAnswer != nil {
-		c.onAnswer(byDatagram)
+	if c.OnAnswer != nil {
+		c.OnAnswer(byDatagram)
 	}
 }
 

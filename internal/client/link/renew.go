@@ -20,21 +20,18 @@ type Renewer interface {
 	Refused(shown *pki.Credentials) (final bool, err error)
 }
 
-// RenewWith gives the pool a Renewer, before its first call.
-func (p *Pool) RenewWith(r Renewer) { p.renewer = r }
-
 // shown returns what a dial that starts now will show, or nil if nothing renews that.
 func (p *Pool) shown() *pki.Credentials {
-	if p.renewer == nil {
+	if p.Renewer == nil {
 		return nil
 	}
-	return p.renewer.Current()
+	return p.Renewer.Current()
 }
 
 // reviewCertificate is for a connection that has been greeted.
 func (p *Pool) reviewCertificate(c *conn, asked bool) {
 	if c.shown != nil && p.cluster.KnowsTime() {
-		p.renewer.Review(c.shown, c.renews || asked, asked)
+		p.Renewer.Review(c.shown, c.renews || asked, asked)
 	}
 }
 
@@ -43,7 +40,7 @@ const rereadProfile = 30 * time.Second
 
 // followProfile leaves a connection or a ticket whose CA the profile no longer has, since it would hold up that CA's retirement.
 func (p *Pool) followProfile(shown *pki.Credentials) {
-	if shown != nil && !shown.CA.Key().Equal(p.renewer.Current().CA.Key()) {
+	if shown != nil && !shown.CA.Key().Equal(p.Renewer.Current().CA.Key()) {
 		p.Reconnect()
 	}
 }
@@ -56,7 +53,7 @@ func (p *Pool) renewAfter(c *conn, err error) error {
 	if c.shown == nil || !transport.IsRefusal(err) {
 		return err
 	}
-	switch final, failure := p.renewer.Refused(c.shown); {
+	switch final, failure := p.Renewer.Refused(c.shown); {
 	case failure == nil:
 		return errRenewed
 	case final:
@@ -73,11 +70,28 @@ func (p *Pool) seekNewCA(shown *pki.Credentials, err error) error {
 		return err
 	}
 	if int64(p.rt.Elapsed()) >= p.seekCAAt.Load() {
-		_, _ = p.renewer.Refused(shown) // The dial's own error says more than a failure here.
+		_, _ = p.Renewer.Refused(shown) // The dial's own error says more than a failure here.
 		p.seekCAAt.Store(int64(p.rt.Elapsed() + time.Minute))
 	}
-	if p.renewer.Current().CA.Key().Equal(shown.CA.Key()) {
+	if p.Renewer.Current().CA.Key().Equal(shown.CA.Key()) {
 		return err
 	}
 	return errRenewed
+}
+
+var errReplaced = errors.New("the profile has been replaced")
+
+// Reconnect ends the connections and drops the ticket, so that every call goes on under the profile's newest certificate.
+func (p *Pool) Reconnect() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.tender.dropTicket(p.rt.Elapsed())
+	for _, l := range p.routes.leaders {
+		if l.conn != nil {
+			p.drop(l.conn, errReplaced)
+		}
+	}
+	if p.main != nil {
+		p.drop(p.main, errReplaced)
+	}
 }

@@ -236,7 +236,7 @@ func (t *tender) checkIn(now time.Duration) time.Duration {
 	t.checkingIn, t.lostNode = true, false
 	holder, limit := g.ticket.holder, t.timing.dial(0)
 	t.rt.Go(func() {
-		if t.renewer != nil {
+		if t.Renewer != nil {
 			t.pool.followProfile(holder)
 		}
 		_, err := t.pool.pingWithin(context.Background(), limit, unhurried)

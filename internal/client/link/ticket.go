@@ -66,7 +66,7 @@ func (t *tender) loadTicket() {
 	g, held := t.grams, new(ticket)
 	var err error
 	t.unlocked(func() {
-		held.holder, held.disowned = t.credentials.Current(), t.disowned.Names(t.verifier.CA())
+		held.holder, held.disowned = t.credentials.Current(), t.Disowned.Names(t.verifier.CA())
 		if err = json.Unmarshal(t.store.Load(t.binding(held.holder, held.disowned)), &held.saved); err == nil {
 			held.Client, err = datagram.NewClient(held.saved.Sealed, held.saved.Keys)
 		}
@@ -78,8 +78,8 @@ func (t *tender) loadTicket() {
 		g.setDate(t.rt.Now().Add(s.Skew).UnixMilli(), now)
 		g.ticket, t.renewAt, g.address, g.direct = held, s.RenewAt, s.Address, s.Direct
 		t.cluster.Greeting.Stamp, t.cluster.Greeting.Renews, g.heardAt = s.NodesStamp, s.Renews, now
-		if t.homes != nil && s.Direct {
-			if home := t.homes.Home(t.cluster.Nodes.ProfileKey()); home != "" {
+		if t.Homes != nil && s.Direct {
+			if home := t.Homes.Home(t.cluster.Nodes.ProfileKey()); home != "" {
 				g.address = home
 			}
 		}
@@ -180,7 +180,7 @@ func (t *tender) dropTicketIfDisowned() {
 	if t == nil {
 		return
 	}
-	names := t.disowned.Names(t.verifier.CA())
+	names := t.Disowned.Names(t.verifier.CA())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if held := t.grams.ticket; held != nil && held.disowned != names {
@@ -211,7 +211,7 @@ func (t *tender) askForTicket(now time.Duration) time.Duration {
 
 // takeTicket takes the answer to that. The caller holds no lock.
 func (t *tender) takeTicket(c *conn, reply *pb.Reply) {
-	disowned := t.disowned.Names(t.verifier.CA())
+	disowned := t.Disowned.Names(t.verifier.CA())
 	held, err := newTicket(c, reply.Ticket)
 	t.mu.Lock()
 	defer t.mu.Unlock()

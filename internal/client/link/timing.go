@@ -155,3 +155,10 @@ func isLongDial(dials int) bool { return dials%longDialEvery == 1 }
 func (t *timing) dial(failed int) time.Duration {
 	return min(20*time.Second+time.Duration(failed)*time.Second, transport.MaxDial) + 10*t.roundTrip
 }
+
+// ExchangeTime is a generous estimate of the network's part in some round trips that carry so many bytes.
+func (p *Pool) ExchangeTime(roundTrips, size int) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Duration(roundTrips)*p.timing.roundTrip + p.timing.transfer(size)
+}

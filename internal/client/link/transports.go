@@ -163,3 +163,15 @@ func (p *Pool) KeepConnection() (release func()) {
 	p.tender.countKeepers(1)
 	return func() { p.tender.countKeepers(-1) }
 }
+
+// Backlog is how much longer a call by datagram may well take, by what its node and the network have lately shown.
+// One that is made anew goes to the end of the same queues.
+func (p *Pool) Backlog() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.usesDatagrams() {
+		return 0
+	}
+	path, now := &p.grams.path, p.rt.Elapsed()
+	return max(path.busyUntil-now, 0) + 4*p.tries.queue
+}

@@ -55,18 +55,18 @@ func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verif
 	pool := link.New(s.Runtime, s.Network, addresses, verifier)
 	if s.Disowned != nil {
 		s.Disowned.AddFrom(credentials.Current())
-		pool.RefuseDisowned(s.Disowned)
+		pool.Disowned = s.Disowned
 	}
 	if s.Place == nil && s.Runtime == host.Real {
 		s.Place = link.Here()
 	}
-	pool.RunsAt(s.Place)
-	pool.OnAnswer(s.OnAnswer)
-	pool.OnLease(s.OnLease)
+	pool.Place = s.Place
+	pool.OnAnswer = s.OnAnswer
+	pool.OnLease = s.OnLease
 	if s.DialUDP != nil && credentials.Identity.Role == pki.Client {
 		pool.UseDatagrams(leading(verifier, credentials), s.ticketStoreOf(credentials))
 	}
-	pool.WatchesAs(s.Agent, s.OwesReport)
+	pool.Agent, pool.OwesReport = s.Agent, s.OwesReport
 	if s.EagerMoves {
 		pool.MoveEagerly()
 	}
@@ -88,7 +88,7 @@ func UseSavedNodes(pool *link.Pool, p *profile.Profile) {
 	}
 	state := (&Client{Runtime: host.Real, StateDir: dir}).OpenState(p.Credentials.CA.Cluster, p.Credentials)
 	pool.Remember(state)
-	pool.AfterClose(func() { _ = state.Close() }) // It has only a hint to write.
+	pool.AfterClose = func() { _ = state.Close() } // It has only a hint to write.
 }
 
 // disownedOf keeps the names of disowned nodes in a client's state directory, unless it shares another's.

@@ -72,7 +72,7 @@ func Resume(ctx context.Context, admin *profile.Profile, proofs link.Proofs, cal
 func (m Resumer) Resume(ctx context.Context, call *pb.Resume) (*Resumption, error) {
 	pool := connect(m.Admin)
 	defer pool.Close()
-	pool.RememberProofs(m.Proofs)
+	pool.Proofs = m.Proofs
 	ask := &pb.Resume{Without: call.Without, Moved: call.Moved, AnchorsNotRestored: call.AnchorsNotRestored, WithinMs: m.Timeout.Milliseconds()}
 	r, err := m.survey(ctx, pool, ask)
 	if err != nil {

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -63,14 +62,13 @@ func Printable(text string) string {
 // ErrMayNotWrite goes with ErrDenied if the profile itself lacks the right to write, and not if a node has refused it, as after a revocation.
 var ErrMayNotWrite = errors.New("may not write")
 
-// Ask is Call, with an error for any status but OK. That comes with the reply.
-func (p *Pool) Ask(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
-	reply, err := p.Call(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return reply, StatusError(reply)
-}
-
 // ErrLost means that an admin has accepted a loss, which the caller has to acknowledge.
 var ErrLost = errors.New("a version has been lost, or may have been")
+
+// Timeout is the cause of a context that ends because the cluster has not answered in time.
+type Timeout string
+
+// Timeoutf formats one.
+func Timeoutf(format string, args ...any) error { return Timeout(fmt.Sprintf(format, args...)) }
+
+func (t Timeout) Error() string { return string(t) }
