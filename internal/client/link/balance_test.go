@@ -74,8 +74,8 @@ func TestTheReplayOfACreditGivesNone(t *testing.T) {
 	p, f := New(host.Real, nil, nil, nil), new(flow)
 	p.UseDatagrams(nil, nil)
 	p.grams.own = f
-	p.credits.of[NewWrite] = *rationedBalance()
-	b := &p.credits.of[NewWrite]
+	p.ration.credits.of[NewWrite] = *rationedBalance()
+	b := &p.ration.credits.of[NewWrite]
 	all := []*waiter{b.holdOne(0, 0), b.holdOne(0, 0), b.holdOne(0, 0)}
 	for _, number := range []uint64{7, 7, 6, 8} {
 		p.grams.takeDatagram(f, 1, &pb.Reply{Credit: &pb.Credit{Calls: 1, LapseMs: 500, Number: number}})

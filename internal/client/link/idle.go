@@ -105,7 +105,7 @@ func (p *Pool) testIdle() {
 			continue
 		}
 		if c.greeted {
-			p.unlocked(func() { p.reviewCertificate(c, false) })
+			p.unlocked(func() { c.reviewCertificate(false) })
 		}
 		silent := func() bool { return p.rt.Elapsed()-c.heardAt() >= outOfTouch/2 }
 		if p.redials = 0; silent() && p.staysWith(c, host.Jitter(outOfTouch)-outOfTouch/2) && silent() {

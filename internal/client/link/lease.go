@@ -15,6 +15,7 @@ import (
 
 // lease is a pool's side of that. The pool's mutex guards it.
 type lease struct {
+	*core
 	id       uint64
 	watchers []*Watcher
 	flow     *flow // The node sends its nudges here. It is nil if the node is not known to hold any watch.
@@ -92,19 +93,18 @@ func (w *Watcher) StandIn(after *pb.Head) *pb.Watch {
 		return nil
 	}
 	standIn.Version, standIn.Hash, standIn.Tag = after.GetVersion(), after.GetHash(), w.tag
-	return p.nameLease(standIn)
+	return p.lease.name(standIn)
 }
 
-func (p *Pool) nameLease(standIn *pb.Watch) *pb.Watch {
-	l := &p.lease
+func (l *lease) name(standIn *pb.Watch) *pb.Watch {
 	if l.id == 0 {
 		l.id = newTag()
 	}
-	if p.Agent != "" {
-		standIn.Place = p.Place
+	if l.Agent != "" {
+		standIn.Place = l.Place
 	}
 	standIn.Lease = l.id
-	standIn.WouldConnect = l.failedAt == 0 || p.rt.Elapsed()-l.failedAt > outOfTouch/10
+	standIn.WouldConnect = l.failedAt == 0 || l.rt.Elapsed()-l.failedAt > outOfTouch/10
 	return standIn
 }
 
@@ -183,10 +183,10 @@ func (w *Watcher) Await(ctx context.Context, limit time.Duration) WatchState {
 	return w.state
 }
 
-// renew leaves every watch unheld unless the node says otherwise, which takeLeased hears.
+// renew leaves every watch unheld unless the node says otherwise, which lease.hear takes.
 func (w *Watcher) renew(ctx context.Context, limit time.Duration) {
 	p, l := w.pool, &w.pool.lease
-	ping := &pb.Ping{StandsFor: p.nameLease(new(pb.Watch))}
+	ping := &pb.Ping{StandsFor: p.lease.name(new(pb.Watch))}
 	var reply *pb.Reply
 	l.renewing = true
 	p.unlocked(func() {
@@ -195,7 +195,7 @@ func (w *Watcher) renew(ctx context.Context, limit time.Duration) {
 	})
 	l.renewing = false
 	if reply.GetLeased() == nil && ctx.Err() == nil {
-		p.endLeaseOn(l.flow)
+		p.lease.endOn(l.flow)
 	}
 	l.wakeAll()
 }
@@ -206,9 +206,8 @@ func (l *lease) wakeAll() {
 	}
 }
 
-// takeLeased sees each expected reply that a flow has brought. One that has been overtaken costs at most a needless read.
-func (p *Pool) takeLeased(f *flow, reply *pb.Reply) {
-	l := &p.lease
+// hear sees each expected reply that a flow has brought. One that has been overtaken costs at most a needless read.
+func (l *lease) hear(f *flow, reply *pb.Reply) {
 	if reply.Leased == nil || len(l.watchers) == 0 {
 		return
 	}
@@ -222,18 +221,18 @@ func (p *Pool) takeLeased(f *flow, reply *pb.Reply) {
 			w.state = Unheld
 		}
 	}
-	if p.OnLease != nil && len(reply.Leased.Held) > 0 {
-		p.OnLease()
+	if l.OnLease != nil && len(reply.Leased.Held) > 0 {
+		l.OnLease()
 	}
 	l.flow = f
-	l.renewAt = p.rt.Elapsed() + every/2 + host.Jitter(every/2)
+	l.renewAt = l.rt.Elapsed() + every/2 + host.Jitter(every/2)
 	l.invited = l.invited || reply.Leased.Connect
 	l.wakeAll()
 }
 
 // takeNudge reports whether an authentic datagram with a tag is a nudge. A replay costs at most a needless read.
-func (p *Pool) takeNudge(tag uint64) bool {
-	for _, w := range p.lease.watchers {
+func (l *lease) takeNudge(tag uint64) bool {
+	for _, w := range l.watchers {
 		if w.tag == tag {
 			w.state = Moved
 			w.wake.Notify()
@@ -249,13 +248,12 @@ func (p *Pool) noteFlowEnded(f *flow) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.redialing.spread == 0 || !p.usesDatagrams() {
-		p.endLeaseOn(f)
+		p.lease.endOn(f)
 	}
 }
 
-// endLeaseOn has the watches join the lease again, if a flow that brings no more datagrams is that of their nudges.
-func (p *Pool) endLeaseOn(f *flow) {
-	l := &p.lease
+// endOn has the watches join the lease again, if a flow that brings no more datagrams is that of their nudges.
+func (l *lease) endOn(f *flow) {
 	if l.flow != f {
 		return
 	}
@@ -268,5 +266,5 @@ func (p *Pool) endLeaseOn(f *flow) {
 	l.wakeAll()
 }
 
-// holdsLease reports whether a node is known to hold some of the client's watches by the lease.
-func (p *Pool) holdsLease() bool { return p.lease.flow != nil }
+// isHeld reports whether a node is known to hold some of the client's watches by the lease.
+func (l *lease) isHeld() bool { return l.flow != nil }

@@ -55,7 +55,7 @@ func (p *Pool) hear(reply *pb.Reply, from knowledge.Source, now time.Duration) k
 // hearDatagram is hear for an expected reply that a flow has brought.
 func (p *Pool) hearDatagram(f *flow, reply *pb.Reply, now time.Duration) knowledge.News {
 	news := p.hear(reply, knowledge.Source{OwnNode: f == p.grams.own}, now)
-	p.takeLeased(f, reply)
+	p.lease.hear(f, reply)
 	p.redialing.hear(reply)
 	if reply.WantsProofs {
 		p.tender.needConnection(now)
@@ -100,17 +100,17 @@ func (p *Pool) Verify(attested *pb.Proof) (proof.Statement, error) {
 }
 
 // showProofs answers a node that waits for an admin's word, and ignores the replies. The caller holds no lock.
-func (p *Pool) showProofs(c *conn) {
-	if p.Proofs == nil {
+func (c *conn) showProofs() {
+	if c.Proofs == nil {
 		return
 	}
-	p.rt.Go(func() {
-		proofs := p.Proofs(context.Background())
-		p.mu.Lock()
-		defer p.mu.Unlock()
+	c.rt.Go(func() {
+		proofs := c.Proofs(context.Background())
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		for _, shown := range proofs {
-			p.lastTag++
-			c.wire.Send(&pb.Request{Tag: p.lastTag, Call: &pb.Request_ShowProof{ShowProof: shown}})
+			c.lastTag++
+			c.wire.Send(&pb.Request{Tag: c.lastTag, Call: &pb.Request_ShowProof{ShowProof: shown}})
 		}
 	})
 }

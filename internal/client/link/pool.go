@@ -25,7 +25,7 @@ import (
 // ErrClosed ends the calls of a pool that has been closed.
 var ErrClosed = errors.New("the client is closed")
 
-// core is what a pool, its datagrams and its tender share.
+// core is what a pool's parts share: its connections, its datagrams, its tender, its lease and its ration.
 type core struct {
 	// These never change after the first call.
 	rt       host.Runtime
@@ -34,8 +34,11 @@ type core struct {
 	memory   Memory // This may be nil.
 	Options
 
-	mu      sync.Mutex // This guards the fields below, the state of those three, and every conn, flow and call.
+	lastArrival atomic.Int64 // A part of a large reply last came then.
+
+	mu      sync.Mutex // This guards the fields below, the state of those parts, and every flow and call.
 	closed  bool
+	lastTag uint64 // The last request on any connection had this.
 	cluster knowledge.Cluster
 
 	// These policies do no I/O, and both transports consult them.
@@ -58,17 +61,13 @@ type Pool struct {
 	closing   host.Signal        // This ends the goroutine that tests an idle connection. It is nil until that runs.
 	searcher  host.Signal        // This wakes the goroutine that starts dials. It is nil if none runs.
 	givenUp   []*pb.ConnectionID // Their nodes may still hold these connections.
-	lastTag   uint64
 	routes    routes
 	mover     mover
 	lease     lease
+	ration    ration
 	redialing redialing
 
-	seekCAAt      atomic.Int64 // Until then, seekNewCA starts no renewal.
-	lastArrival   atomic.Int64 // A part of a large reply last came then.
-	rationedUntil atomic.Int64 // No node's word that it rations holds after this. It is 0 until one has.
-	credits       credits      // These are those of the client's own node.
-	held          []*waiter    // These calls have waited for a credit. The oldest still may.
+	seekCAAt atomic.Int64 // Until then, seekNewCA starts no renewal.
 }
 
 // New returns a pool that dials one of the addresses when it is first used.
@@ -76,6 +75,7 @@ type Pool struct {
 func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
 	p := &Pool{core: core{rt: rt, network: network, verifier: verifier, Options: Options{Disowned: new(knowledge.Disowned)}}}
 	p.search = search{nodes: &p.cluster.Nodes, timing: &p.timing, tries: &p.tries, asked: true} // It has no memory to ask.
+	p.lease.core, p.ration.core = &p.core, &p.core
 	p.cluster.Nodes.SetProfile(addresses)
 	return p
 }
@@ -145,7 +145,7 @@ func (p *Pool) Close() {
 	p.stopSearch()
 	p.stopMoving(ErrClosed)
 	p.release(ErrClosed)
-	p.wakeHeld()
+	p.ration.wakeHeld()
 	for _, l := range p.routes.leaders {
 		if l.cancel != nil {
 			l.cancel()

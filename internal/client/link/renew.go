@@ -29,9 +29,9 @@ func (p *Pool) shown() *pki.Credentials {
 }
 
 // reviewCertificate is for a connection that has been greeted.
-func (p *Pool) reviewCertificate(c *conn, asked bool) {
-	if c.shown != nil && p.cluster.KnowsTime() {
-		p.Renewer.Review(c.shown, c.renews || asked, asked)
+func (c *conn) reviewCertificate(asked bool) {
+	if c.shown != nil && c.cluster.KnowsTime() {
+		c.Renewer.Review(c.shown, c.renews || asked, asked)
 	}
 }
 
@@ -49,11 +49,11 @@ var errRenewed = errors.New("the certificate has been renewed")
 
 // renewAfter returns the error with which a connection ends that was not greeted. A refusal stands only if renewing can't help.
 // The caller holds no lock.
-func (p *Pool) renewAfter(c *conn, err error) error {
+func (c *conn) renewAfter(err error) error {
 	if c.shown == nil || !transport.IsRefusal(err) {
 		return err
 	}
-	switch final, failure := p.Renewer.Refused(c.shown); {
+	switch final, failure := c.Renewer.Refused(c.shown); {
 	case failure == nil:
 		return errRenewed
 	case final:

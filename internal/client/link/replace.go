@@ -27,7 +27,7 @@ func (p *Pool) noteGivenUp(c *conn, why error) {
 // nameGivenUp sends those on the main connection, once that has been greeted.
 func (p *Pool) nameGivenUp() {
 	if c := p.main; c != nil && c.greeted && c.doubt == nil && len(p.givenUp) > 0 {
-		p.sendPing(c, &pb.Ping{Replaces: p.givenUp})
+		c.sendPing(&pb.Ping{Replaces: p.givenUp})
 		p.givenUp = nil
 	}
 }
@@ -37,10 +37,10 @@ const keepHeardEvery = 5 * time.Second
 
 // keepHeard pings a node whose replies have been arriving for a while, unless it has had a call meanwhile. The node's test
 // would wait behind those replies, and a proxy that holds them would hide that they are still on their way.
-func (p *Pool) keepHeard(c *conn) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if c.id != nil && c.pending != nil && p.rt.Elapsed()-c.usedAt >= keepHeardEvery {
-		p.sendPing(c, new(pb.Ping))
+func (c *conn) keepHeard() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.id != nil && c.pending != nil && c.rt.Elapsed()-c.usedAt >= keepHeardEvery {
+		c.sendPing(new(pb.Ping))
 	}
 }

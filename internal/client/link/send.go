@@ -26,39 +26,39 @@ const (
 )
 
 // send hands a request to the wire, or else queues its call.
-func (p *Pool) send(c *conn, w *Call, now time.Duration) {
+func (c *conn) send(w *Call, now time.Duration) {
 	c.dropSuperseded(w)
 	if held := c.awaitsRetry(now) && w.size > large; !held && !c.feeding && c.wire.Backlog() <= maxAhead || c.findKept(w) >= 0 {
-		p.write(c, w, now)
+		c.write(w, now)
 		return
 	}
 	w.unsent, c.unsent = true, append(c.unsent, w.request.Tag)
 	if !c.feeding {
 		c.feeding = true
-		p.rt.Go(func() { p.feed(c) })
+		c.rt.Go(c.feed)
 	}
 }
 
 // feed is the goroutine that sends the queued calls as the wire drains. If the wire fails, its reader ends them.
-func (p *Pool) feed(c *conn) {
+func (c *conn) feed() {
 	for more := true; more && c.wire.Drain(context.Background(), maxAhead) == nil; {
-		p.mu.Lock()
-		allHeld := p.sendQueued(c)
+		c.mu.Lock()
+		allHeld := c.sendQueued()
 		more = len(c.unsent) > 0
 		c.feeding = more
-		p.mu.Unlock()
+		c.mu.Unlock()
 		if allHeld {
-			host.Sleep(context.Background(), p.rt, heldPoll)
+			host.Sleep(context.Background(), c.rt, heldPoll)
 		}
 	}
 }
 
 // sendQueued sends calls until the wire is full, and reports whether it has stopped because the rest must wait for a retry.
-func (p *Pool) sendQueued(c *conn) (allHeld bool) {
+func (c *conn) sendQueued() (allHeld bool) {
 	var held []uint64
-	now := p.rt.Elapsed()
+	now := c.rt.Elapsed()
 	for hold := c.awaitsRetry(now); len(c.unsent) > 0 && c.wire.Backlog() <= maxAhead; c.unsent = c.unsent[1:] {
-		if last := len(c.unsent) - 1; p.hasWaited(c.pending[c.unsent[0]], 1, now) { // In order, each would arrive as its caller gave up.
+		if last := len(c.unsent) - 1; c.hasWaited(c.pending[c.unsent[0]], 1, now) { // In order, each would arrive as its caller gave up.
 			c.unsent[0], c.unsent[last] = c.unsent[last], c.unsent[0]
 		}
 		switch w := c.pending[c.unsent[0]]; {
@@ -66,7 +66,7 @@ func (p *Pool) sendQueued(c *conn) (allHeld bool) {
 		case hold && w.size > large:
 			held = append(held, c.unsent[0])
 		default:
-			p.write(c, w, now)
+			c.write(w, now)
 		}
 	}
 	if len(held) == 0 {
@@ -77,19 +77,19 @@ func (p *Pool) sendQueued(c *conn) (allHeld bool) {
 }
 
 // hasWaited reports whether a queued call has less time left than so many times its wait so far. The call may be nil.
-func (p *Pool) hasWaited(w *Call, times int, now time.Duration) bool {
-	return w != nil && !w.deadline.IsZero() && w.deadline.Sub(p.rt.Now()) < time.Duration(times)*(now-w.sentAt)
+func (c *conn) hasWaited(w *Call, times int, now time.Duration) bool {
+	return w != nil && !w.deadline.IsZero() && w.deadline.Sub(c.rt.Now()) < time.Duration(times)*(now-w.sentAt)
 }
 
 // isLineBehind reports whether the queue is long for the calls in it. New writes should then wait before they have their intents.
-func (p *Pool) isLineBehind(c *conn, now time.Duration) bool {
-	return len(c.unsent) > 0 && p.hasWaited(c.pending[c.unsent[0]], 16, now)
+func (c *conn) isLineBehind(now time.Duration) bool {
+	return len(c.unsent) > 0 && c.hasWaited(c.pending[c.unsent[0]], 16, now)
 }
 
-func (p *Pool) write(c *conn, w *Call, now time.Duration) {
-	w.unsent, w.resendAfter = false, 2*(now-w.sentAt)+p.timing.overdue(w.size)+w.request.Waits()
+func (c *conn) write(w *Call, now time.Duration) {
+	w.unsent, w.resendAfter = false, 2*(now-w.sentAt)+c.timing.overdue(w.size)+w.request.Waits()
 	if w.request.Object != "" {
-		w.request.PatienceMs, w.request.SentMs = p.patienceOf(w), uint32(now/time.Millisecond)
+		w.request.PatienceMs, w.request.SentMs = c.patienceOf(w), uint32(now/time.Millisecond)
 	}
 	w.copies++
 	c.wire.SendAfter(w.message(), c.gap())
@@ -142,15 +142,15 @@ func (a *arrival) notePart(now time.Duration) {
 }
 
 // notePart takes the arrival of a part of a frame. If that is slow, each read that may hold a turn keeps it.
-func (p *Pool) notePart(c *conn) {
+func (c *conn) notePart() {
 	now, a := c.heardAt(), &c.arrival
-	p.lastArrival.Store(int64(now))
+	c.lastArrival.Store(int64(now))
 	if a.notePart(now); now-max(a.began, a.reportedAt) < pb.TransferReportEvery {
 		return
 	}
 	a.reportedAt = now
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
 		if request := c.pending[tag].request; request.GetRead().GetContents() && request.TransfersInTurn() {
 			c.wire.Send(request.TransferReport())
@@ -162,9 +162,9 @@ func (p *Pool) notePart(c *conn) {
 func (p *Pool) LastArrival() time.Duration { return time.Duration(p.lastArrival.Load()) }
 
 // replyMayBeArriving reports whether a slow frame may be a call's reply, or be holding it up. The node would answer a copy in full.
-func (p *Pool) replyMayBeArriving(w *Call, now time.Duration) bool {
-	began, at := time.Duration(w.conn.arrival.slowBegan.Load()), time.Duration(w.conn.arrival.slowAt.Load())
-	return at > w.sentAt && now-at < p.timing.overdue(0) && began < w.sentAt+maxPutOff
+func (c *conn) replyMayBeArriving(w *Call, now time.Duration) bool {
+	began, at := time.Duration(c.arrival.slowBegan.Load()), time.Duration(c.arrival.slowAt.Load())
+	return at > w.sentAt && now-at < c.timing.overdue(0) && began < w.sentAt+maxPutOff
 }
 
 // These bound what a large request adds to the wait for a pong, if its node would report any progress. The least covers
@@ -189,22 +189,22 @@ func (c *conn) noteReport(now time.Duration) {
 
 // pongWait is how long a node that has been pinged may be silent. A link may deliver in bursts, and the node
 // does not report the first part of a request, so that can take two gaps.
-func (p *Pool) pongWait(c *conn) time.Duration {
+func (c *conn) pongWait() time.Duration {
 	if c.ping.behind <= large {
-		return p.timing.pong(c.ping.behind)
+		return c.timing.pong(c.ping.behind)
 	}
-	return p.timing.pong(0) + min(max(p.timing.transfer(c.ping.behind), 2*c.upload.gap, minStall), maxStall)
+	return c.timing.pong(0) + min(max(c.timing.transfer(c.ping.behind), 2*c.upload.gap, minStall), maxStall)
 }
 
 // mayBeOnItsWay reports whether the node is still receiving or answering the requests up to a call's own. A copy would only double its work.
-func (p *Pool) mayBeOnItsWay(w *Call, now time.Duration) bool {
-	u := &w.conn.upload
-	at := max(u.movedAt, w.conn.tookAt)
-	return at > w.sentAt && now-at < p.timing.overdue(0) && u.arrivedTo <= w.sentAt
+func (c *conn) mayBeOnItsWay(w *Call, now time.Duration) bool {
+	u := &c.upload
+	at := max(u.movedAt, c.tookAt)
+	return at > w.sentAt && now-at < c.timing.overdue(0) && u.arrivedTo <= w.sentAt
 }
 
 // mayBeUnread reports whether a request may still wait for a node that has said that it is behind with its reading.
 // A copy would add to its work. See journal/signs-of-life.md.
-func (p *Pool) mayBeUnread(w *Call, now time.Duration) bool {
-	return w.conn.busyUntil > w.sentAt && now-w.conn.busyUntil < p.timing.overdue(0)
+func (c *conn) mayBeUnread(w *Call, now time.Duration) bool {
+	return c.busyUntil > w.sentAt && now-c.busyUntil < c.timing.overdue(0)
 }

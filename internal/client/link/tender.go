@@ -41,7 +41,6 @@ type tended interface {
 	mainConn() *conn
 	letGo(why error)
 	release(error)
-	holdsLease() bool
 
 	// These may wait, so their caller holds no lock.
 	Connect(ctx context.Context, limit time.Duration) error
@@ -224,7 +223,7 @@ func (t *tender) checkIn(now time.Duration) time.Duration {
 	if t.timing.roundTrip >= distantFrom {
 		every *= distantCheckIns
 	}
-	if every = min(every, outOfTouch); t.pool.mainConn() != nil || t.pool.holdsLease() { // Each brings the news, and has its own tests.
+	if every = min(every, outOfTouch); t.pool.mainConn() != nil || g.lease.isHeld() { // Each brings the news, and has its own tests.
 		heardAt = now
 	}
 	if now >= t.checkInAt && now < heardAt+every/2 && !t.lostNode {

@@ -16,7 +16,10 @@ const maxAdded = 32
 
 // UseDatagrams lets small calls go without a connection. The store may be nil. It comes before the first call.
 func (p *Pool) UseDatagrams(credentials *pki.Credentials, store TicketStore) {
-	p.grams = &datagrams{core: &p.core, conns: p, listener: p, path: path{timing: &p.timing, tries: &p.tries}}
+	p.grams = &datagrams{
+		core: &p.core, conns: p, listener: p, lease: &p.lease, ration: &p.ration,
+		path: path{timing: &p.timing, tries: &p.tries},
+	}
 	p.tender = &tender{core: &p.core, pool: p, grams: p.grams, credentials: credentials, store: store}
 	p.grams.tickets = p.tender
 }
@@ -109,7 +112,7 @@ func (p *Pool) probeInTurn() bool {
 // pathWentDark tests the main connection, since its answer would show that only datagrams fail.
 func (p *Pool) pathWentDark() {
 	if c := p.main; c != nil {
-		p.sendPing(c, new(pb.Ping))
+		c.sendPing(new(pb.Ping))
 	}
 }
 
@@ -153,7 +156,7 @@ func (p *Pool) pathMoves(f *flow, now time.Duration) {
 		p.drop(c, errSilent) // The next call that needs a connection would only wait for that one too.
 	} else if c != nil && f.rescues && c.heardAt() < g.path.owedSince && c.ping.tag == 0 {
 		// The connection may have died too. A ping now spares the next call the time to find that out.
-		c.ping.tag, c.ping.sentAt, c.ping.behind = p.sendPing(c, new(pb.Ping)), now, 0
+		c.ping.tag, c.ping.sentAt, c.ping.behind = c.sendPing(new(pb.Ping)), now, 0
 		c.owedSince = now
 	}
 }
