@@ -40,7 +40,8 @@ func (s *search) dial(address string, at time.Duration) *attempt {
 		round: s.dials, reachBy: at + max(s.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook),
 	}
 	if s.besideProbes { // The second is the first long one.
-		if a.reachBy = at + max(s.timing.reach(0, s.tries.dials > 0), 2*s.refusalTook); isLongDial(s.tries.dials) {
+		a.reachBy = at + max(s.timing.reach(0, s.tries.dials > 0), 2*s.refusalTook)
+		if isLongDial(s.tries.dials) {
 			a.reachBy = at + a.timeout
 		}
 	}

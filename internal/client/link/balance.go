@@ -142,7 +142,8 @@ func (b *balance) ease(calls int, now time.Duration) {
 			return
 		}
 	}
-	if b.held = dropEnded(b.held); len(b.held) > 0 {
+	b.held = dropEnded(b.held)
+	if len(b.held) > 0 {
 		b.held[0].wake.Notify() // It learns of the shorter lapse.
 	} else if len(b.late) > 0 {
 		b.late[len(b.late)-1].wake.Notify()

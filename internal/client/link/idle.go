@@ -74,7 +74,8 @@ func (p *Pool) stayInTouch() {
 func (p *Pool) redial() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.redials++; p.lacksMain() && len(p.waiting) == 0 {
+	p.redials++
+	if p.lacksMain() && len(p.waiting) == 0 {
 		p.ping()
 	}
 	return p.redialPause()
@@ -108,7 +109,8 @@ func (p *Pool) testIdle() {
 			p.unlocked(func() { c.reviewCertificate(false) })
 		}
 		silent := func() bool { return p.rt.Elapsed()-c.heardAt() >= outOfTouch/2 }
-		if p.redials = 0; silent() && p.staysWith(c, host.Jitter(outOfTouch)-outOfTouch/2) && silent() {
+		p.redials = 0
+		if silent() && p.staysWith(c, host.Jitter(outOfTouch)-outOfTouch/2) && silent() {
 			p.ping()
 		}
 	}

@@ -50,7 +50,8 @@ type favourite struct {
 
 // count takes an answer that has come through a node, and returns the address of the one that gave it. The route is nil if they are the same.
 func (f *favourite) count(through string, route *pb.Route) (from string) {
-	if from = through; route != nil {
+	from = through
+	if route != nil {
 		from = route.Address
 	}
 	switch {
@@ -173,7 +174,8 @@ func (p *Pool) dialAndGreet(ctx context.Context, address string, timeout time.Du
 	greeted := p.rt.NewSignal()
 	defer greeted.Notify()
 	p.rt.Go(func() {
-		if greeted.Wait(ctx, timeout); !ended.Swap(true) {
+		greeted.Wait(ctx, timeout)
+		if !ended.Swap(true) {
 			c.wire.Close()
 		}
 	})

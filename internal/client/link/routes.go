@@ -87,7 +87,8 @@ func (r *routes) spare() *conn {
 func (r *routes) learn(m *pb.Route) *leader {
 	at := slices.IndexFunc(r.leaders, func(l *leader) bool { return l.address == m.Address })
 	if at < 0 {
-		if at = len(r.leaders); at == maxLeaders {
+		at = len(r.leaders)
+		if at == maxLeaders {
 			return nil
 		}
 		r.leaders = append(r.leaders, &leader{address: strings.Clone(m.Address)})

@@ -104,10 +104,12 @@ func (s *search) isSparing(now time.Duration) bool {
 // to avoid if there is another stable one, and over the address to skip in any case.
 func (s *search) startRound(now time.Duration, first bool, skip string) {
 	s.roundAt = now
-	if s.next++; first && s.nodes.Stable[s.next%len(s.nodes.Stable)] == s.avoid {
+	s.next++
+	if first && s.nodes.Stable[s.next%len(s.nodes.Stable)] == s.avoid {
 		s.next++
 	}
-	if s.dials++; isLongDial(s.dials) && s.inOutage() { // Otherwise it might fall to the same dead address each time.
+	s.dials++
+	if isLongDial(s.dials) && s.inOutage() { // Otherwise it might fall to the same dead address each time.
 		s.next, s.nextLearned = int(host.Random()>>48), int(host.Random()>>48)
 	}
 	s.hasWaited = s.hasWaited || len(s.attempts) > 0
@@ -121,7 +123,8 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	}
 	address := s.nodes.Stable[s.next%len(s.nodes.Stable)]
 	if s.isSparing(now) {
-		if s.recall(); !isLongDial(s.dials) {
+		s.recall()
+		if !isLongDial(s.dials) {
 			address = s.rota.next(s.nodes, skip)
 		} else if len(s.nodes.Learned) > 0 && host.Random()%3 == 0 {
 			address = s.nodes.Learned[s.nextLearned%len(s.nodes.Learned)]
@@ -134,7 +137,8 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	}
 	// Otherwise a learned address never takes the turn of a stable one.
 	if s.dials > 1 || address == s.avoid || s.moves > 0 {
-		if s.recall(); len(s.nodes.Learned) > 0 {
+		s.recall()
+		if len(s.nodes.Learned) > 0 {
 			s.nextLearned++
 			s.dial(s.nodes.Learned[s.nextLearned%len(s.nodes.Learned)], now)
 		}
@@ -144,7 +148,8 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 // dialHome makes the remembered home the first dial of a client's life, and reports whether there is one.
 func (s *search) dialHome(now time.Duration) bool {
 	tried := s.triedHome
-	if s.triedHome = true; tried || s.home == "" {
+	s.triedHome = true
+	if tried || s.home == "" {
 		return false
 	}
 	if i := slices.Index(s.nodes.Stable, s.home); i >= 0 {
@@ -188,8 +193,10 @@ func (s *search) failed(now time.Duration, address string, awaited bool, err err
 	if awaited {
 		s.nextDial = min(s.nextDial, now+Backoff(s.failures-len(s.nodes.Stable)+1))
 	}
-	if refused = refusal(address, err); refused != nil {
-		if s.refused = refused; !slices.Contains(s.refusers, address) {
+	refused = refusal(address, err)
+	if refused != nil {
+		s.refused = refused
+		if !slices.Contains(s.refusers, address) {
 			s.refusers = append(s.refusers, address)
 		}
 	}

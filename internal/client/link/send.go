@@ -145,7 +145,8 @@ func (a *arrival) notePart(now time.Duration) {
 func (c *conn) notePart() {
 	now, a := c.heardAt(), &c.arrival
 	c.lastArrival.Store(int64(now))
-	if a.notePart(now); now-max(a.began, a.reportedAt) < pb.TransferReportEvery {
+	a.notePart(now)
+	if now-max(a.began, a.reportedAt) < pb.TransferReportEvery {
 		return
 	}
 	a.reportedAt = now

@@ -158,7 +158,8 @@ func (t *tender) closeProbe(now time.Duration) time.Duration {
 	if f.tag != 0 && g.path.unanswered > 0 && now-f.probedAt < lateProbeLasts {
 		return probeLasts
 	}
-	if g.closeOther(); g.path.stage == unproven {
+	g.closeOther()
+	if g.path.stage == unproven {
 		g.closeFlows()
 	}
 	return never
@@ -223,7 +224,8 @@ func (t *tender) checkIn(now time.Duration) time.Duration {
 	if t.timing.roundTrip >= distantFrom {
 		every *= distantCheckIns
 	}
-	if every = min(every, outOfTouch); t.pool.mainConn() != nil || g.lease.isHeld() { // Each brings the news, and has its own tests.
+	every = min(every, outOfTouch)
+	if t.pool.mainConn() != nil || g.lease.isHeld() { // Each brings the news, and has its own tests.
 		heardAt = now
 	}
 	if now >= t.checkInAt && now < heardAt+every/2 && !t.lostNode {
@@ -241,7 +243,8 @@ func (t *tender) checkIn(now time.Duration) time.Duration {
 		_, err := t.pool.pingWithin(context.Background(), limit, unhurried)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.checkIns++; err == nil {
+		t.checkIns++
+		if err == nil {
 			t.checkIns = 0
 		}
 		t.checkingIn, t.checkInAt = false, t.rt.Elapsed()+host.Jitter(every)

@@ -220,8 +220,10 @@ func (t *tender) takeTicket(c *conn, reply *pb.Reply) {
 		return
 	}
 	t.asking, t.toldToWait = nil, false
-	if t.wake(); err != nil {
-		if t.askAt = now + time.Hour; reply.RetryAfterMs != 0 || reply.Status == pb.Reply_BUSY || reply.Status == pb.Reply_UNAVAILABLE {
+	t.wake()
+	if err != nil {
+		t.askAt = now + time.Hour
+		if reply.RetryAfterMs != 0 || reply.Status == pb.Reply_BUSY || reply.Status == pb.Reply_UNAVAILABLE {
 			t.askAt = now + min(max(time.Duration(reply.RetryAfterMs)*time.Millisecond, minProofGap), time.Hour)
 		}
 		t.toldToWait = t.askAt-now > askEvery

@@ -39,7 +39,8 @@ func Backoff(try int) time.Duration {
 // await is Signal.Wait for a goroutine that blames a node if its time runs out. It first lets the goroutines that are ready run,
 // as one may have the news. A timer's goroutine would jump that queue, and hide how far behind this process is.
 func await(ctx context.Context, signal host.Signal, timeout time.Duration) (notified bool) {
-	if notified = signal.Wait(ctx, timeout); !notified {
+	notified = signal.Wait(ctx, timeout)
+	if !notified {
 		runtime.Gosched()
 	}
 	return notified

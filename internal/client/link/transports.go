@@ -69,7 +69,8 @@ func (p *Pool) reviewDatagram(ctx context.Context, w *Call, now time.Duration) (
 		g.dropDatagram(w)
 		return 0
 	}
-	if wait = g.watchPath(now); g.path.stage == dark {
+	wait = g.watchPath(now)
+	if g.path.stage == dark {
 		wait = min(wait, p.seekConnection(w, now))
 	}
 	if !w.byDatagram {
@@ -86,7 +87,8 @@ func (p *Pool) seekConnection(w *Call, now time.Duration) time.Duration {
 		p.grams.fallBack(now)
 		return 0
 	}
-	if p.waitForMain(w); c == nil {
+	p.waitForMain(w)
+	if c == nil {
 		return never
 	}
 	if c.owedSince <= c.heardAt() {

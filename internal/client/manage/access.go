@@ -33,8 +33,10 @@ func LookUp(ctx context.Context, p Pool, names []string) (*register.Table, error
 		if err != nil {
 			return nil, err
 		}
-		if t.Apply(reply.Entries); reply.MoreAfter != "" {
-			if count = slices.Index(names[:count], reply.MoreAfter) + 1; count == 0 {
+		t.Apply(reply.Entries)
+		if reply.MoreAfter != "" {
+			count = slices.Index(names[:count], reply.MoreAfter) + 1
+			if count == 0 {
 				return nil, transport.ErrProtocol
 			}
 		}
@@ -60,7 +62,8 @@ func Entries(ctx context.Context, p Pool, prefix string, onlyRevoked bool) iter.
 					return
 				}
 			}
-			if after = reply.MoreAfter; after == "" {
+			after = reply.MoreAfter
+			if after == "" {
 				return
 			}
 		}

@@ -58,7 +58,8 @@ func LabelsOf(ctx context.Context, p Pool, names []string) (_ *label.Directory, 
 			seen = page.Number
 		}
 		if page.More {
-			if count = slices.Index(names[:count], page.Names[len(page.Names)-1]) + 1; count == 0 {
+			count = slices.Index(names[:count], page.Names[len(page.Names)-1]) + 1
+			if count == 0 {
 				return nil, 0, transport.ErrProtocol
 			}
 		}

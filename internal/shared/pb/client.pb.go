@@ -10,11 +10,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1490,8 +1491,6 @@ type Ping struct {
 	// These test whether large packets get through. Only a node gets padding, and the sender of a datagram, whose reply then fills one.
 	Padding      []byte `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`
 	WantsPadding bool   `protobuf:"varint,411,opt,name=wants_padding,json=wantsPadding,proto3" json:"wants_padding,omitempty"`
-	// By datagram: the sender probes because a call has had no reply in time.
-	AfterSilence bool `protobuf:"varint,1211,opt,name=after_silence,json=afterSilence,proto3" json:"after_silence,omitempty"`
 	// By datagram: the tags of the sender's calls that have had no reply. The pong says which of them the node is serving.
 	About []uint64 `protobuf:"fixed64,1212,rep,packed,name=about,proto3" json:"about,omitempty"`
 	// The client has given up these connections, and their nodes may not have heard of that.
@@ -1541,13 +1540,6 @@ func (x *Ping) GetPadding() []byte {
 func (x *Ping) GetWantsPadding() bool {
 	if x != nil {
 		return x.WantsPadding
-	}
-	return false
-}
-
-func (x *Ping) GetAfterSilence() bool {
-	if x != nil {
-		return x.AfterSilence
 	}
 	return false
 }
@@ -2301,8 +2293,6 @@ type Reply struct {
 	NeedsSize uint32 `protobuf:"varint,1207,opt,name=needs_size,json=needsSize,proto3" json:"needs_size,omitempty"`
 	// This answers a call that will wait in the node, or a copy of one that it is still serving. The call's own reply follows.
 	UnderWay bool `protobuf:"varint,1208,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
-	// In a pong: many clients have lately sent a ping with after_silence, so the sender's trouble is not just its own link's.
-	ManySilences bool `protobuf:"varint,1209,opt,name=many_silences,json=manySilences,proto3" json:"many_silences,omitempty"`
 	// In a pong: those of the ping's about that the node has whole, and has yet to answer.
 	Serving []uint64 `protobuf:"fixed64,1213,rep,packed,name=serving,proto3" json:"serving,omitempty"`
 	// How long the request was in the node's machine, so that the client can tell the network's queues from the node's.
@@ -2767,13 +2757,6 @@ func (x *Reply) GetNeedsSize() uint32 {
 func (x *Reply) GetUnderWay() bool {
 	if x != nil {
 		return x.UnderWay
-	}
-	return false
-}
-
-func (x *Reply) GetManySilences() bool {
-	if x != nil {
-		return x.ManySilences
 	}
 	return false
 }
@@ -3476,15 +3459,14 @@ const file_client_proto_rawDesc = "" +
 	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x120\n" +
 	"\arestate\x18\xf4\x03 \x01(\v2\x13.ledgerlock.RestateH\x00R\arestate\x12K\n" +
 	"\x10acknowledgements\x18\xf3\x02 \x01(\v2\x1c.ledgerlock.AcknowledgementsH\x00R\x10acknowledgementsB\x06\n" +
-	"\x04call\"\xee\x01\n" +
+	"\x04call\"\xd0\x01\n" +
 	"\x04Ping\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
-	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\x12$\n" +
-	"\rafter_silence\x18\xbb\t \x01(\bR\fafterSilence\x12\x15\n" +
+	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\x12\x15\n" +
 	"\x05about\x18\xbc\t \x03(\x06R\x05about\x125\n" +
 	"\breplaces\x18\xfc\a \x03(\v2\x18.ledgerlock.ConnectionIDR\breplaces\x121\n" +
 	"\n" +
-	"stands_for\x18\x98\x11 \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"!\n" +
+	"stands_for\x18\x98\x11 \x01(\v2\x11.ledgerlock.WatchR\tstandsForJ\x06\b\xbb\t\x10\xbc\t\"!\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aas_read\x18\x9c\x04 \x01(\bR\x06asRead\"~\n" +
 	"\x05Split\x12\x14\n" +
@@ -3541,7 +3523,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\x94\x15\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xf6\x14\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3614,8 +3596,7 @@ const file_client_proto_rawDesc = "" +
 	"\fneeds_ticket\x18\xb6\t \x01(\bR\vneedsTicket\x12\x1e\n" +
 	"\n" +
 	"needs_size\x18\xb7\t \x01(\rR\tneedsSize\x12\x1c\n" +
-	"\tunder_way\x18\xb8\t \x01(\bR\bunderWay\x12$\n" +
-	"\rmany_silences\x18\xb9\t \x01(\bR\fmanySilences\x12\x19\n" +
+	"\tunder_way\x18\xb8\t \x01(\bR\bunderWay\x12\x19\n" +
 	"\aserving\x18\xbd\t \x03(\x06R\aserving\x12\x18\n" +
 	"\aheld_ms\x18\xc0\t \x01(\rR\x06heldMs\x12\x16\n" +
 	"\x06gap_ms\x18\xbe\t \x01(\rR\x05gapMs\x12\x15\n" +
@@ -3637,7 +3618,7 @@ const file_client_proto_rawDesc = "" +
 	"OVER_QUOTA\x10\t\x12\v\n" +
 	"\aDAMAGED\x10\n" +
 	"\x12\x12\n" +
-	"\x0eUNACKNOWLEDGED\x10\vJ\x06\b\xaa\x01\x10\xab\x01\"n\n" +
+	"\x0eUNACKNOWLEDGED\x10\vJ\x06\b\xaa\x01\x10\xab\x01J\x06\b\xb9\t\x10\xba\t\"n\n" +
 	"\x06Credit\x12\x1b\n" +
 	"\tfor_reads\x18\x01 \x01(\bR\bforReads\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\rR\x05calls\x12\x19\n" +

@@ -7,12 +7,13 @@ package pb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	proto "google.golang.org/protobuf/proto"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	sync "sync"
 	unsafe "unsafe"
+
+	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	proto "google.golang.org/protobuf/proto"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -529,7 +530,6 @@ func (m *Ping) CloneVT() *Ping {
 	}
 	r := new(Ping)
 	r.WantsPadding = m.WantsPadding
-	r.AfterSilence = m.AfterSilence
 	r.StandsFor = m.StandsFor.CloneVT()
 	if rhs := m.Padding; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -855,7 +855,6 @@ func (m *Reply) CloneVT() *Reply {
 	r.NeedsTicket = m.NeedsTicket
 	r.NeedsSize = m.NeedsSize
 	r.UnderWay = m.UnderWay
-	r.ManySilences = m.ManySilences
 	r.HeldMs = m.HeldMs
 	r.GapMs = m.GapMs
 	r.Depth = m.Depth
@@ -2300,9 +2299,6 @@ func (this *Ping) EqualVT(that *Ping) bool {
 			}
 		}
 	}
-	if this.AfterSilence != that.AfterSilence {
-		return false
-	}
 	if len(this.About) != len(that.About) {
 		return false
 	}
@@ -2812,9 +2808,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.UnderWay != that.UnderWay {
-		return false
-	}
-	if this.ManySilences != that.ManySilences {
 		return false
 	}
 	if len(this.Serving) != len(that.Serving) {
@@ -4738,18 +4731,6 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if m.AfterSilence {
-		i--
-		if m.AfterSilence {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4b
-		i--
-		dAtA[i] = 0xd8
-	}
 	if len(m.Replaces) > 0 {
 		for iNdEx := len(m.Replaces) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Replaces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5493,18 +5474,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4b
 		i--
 		dAtA[i] = 0xea
-	}
-	if m.ManySilences {
-		i--
-		if m.ManySilences {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4b
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.UnderWay {
 		i--
@@ -7334,9 +7303,6 @@ func (m *Ping) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.AfterSilence {
-		n += 3
-	}
 	if len(m.About) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.About)*8)) + len(m.About)*8
 	}
@@ -7790,9 +7756,6 @@ func (m *Reply) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeedsSize))
 	}
 	if m.UnderWay {
-		n += 3
-	}
-	if m.ManySilences {
 		n += 3
 	}
 	if len(m.Serving) > 0 {
@@ -11264,26 +11227,6 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 1211:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterSilence", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AfterSilence = bool(v != 0)
 		case 1212:
 			if wireType == 1 {
 				var v uint64
@@ -14449,26 +14392,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnderWay = bool(v != 0)
-		case 1209:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ManySilences", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ManySilences = bool(v != 0)
 		case 1213:
 			if wireType == 1 {
 				var v uint64
