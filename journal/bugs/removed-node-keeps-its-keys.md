@@ -33,7 +33,7 @@ News can't reach a client that hears only the thief, or a verifier with an earli
 
 ## Test
 
-`e2e.TestClientsRefuseARemovedNodeWhoseFolderMaySurvive`, `e2e.TestARemovedNodesProofsCountOnlyIfItsFolderIsDestroyed` and `link.TestOnlyTheCADisownsANodeAndForGood`.
+`e2e.TestClientsRefuseARemovedNodeWhoseFolderMaySurvive`, `e2e.TestARemovedNodesProofsCountOnlyIfItsFolderIsDestroyed` and `knowledge.TestOnlyTheCADisownsANodeAndForGood`.
 
 ## Cost
 

@@ -28,7 +28,7 @@ A client whose certificate and last contact are both from before the removal sti
 
 ## Test
 
-`e2e.TestARestoreKeepsALaterRemovalsDisowning`, `e2e.TestAClientWithNoStateRefusesANodeThatWasDisownedBeforeItsCertificateWasMade` and `link.TestAClientOfAReplacedCAHearsOfADisowningByTheSuccessorThatItHasEndorsed`.
+`e2e.TestARestoreKeepsALaterRemovalsDisowning`, `e2e.TestAClientWithNoStateRefusesANodeThatWasDisownedBeforeItsCertificateWasMade` and `knowledge.TestAClientOfAReplacedCAHearsOfADisowningByTheSuccessorThatItHasEndorsed`.
 
 ## Cost
 
