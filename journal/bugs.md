@@ -49,6 +49,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [missedsince-denies-own-submit](bugs/missedsince-denies-own-submit.md): MissedSince denied a head that was in the chain.
 - [offline-commit-takes-other-contents-id](bugs/offline-commit-takes-other-contents-id.md): An offline commit printed another change's ID.
+- [one-long-write-among-slow-disks](bugs/one-long-write-among-slow-disks.md): One long write made a node give way when all disks had just become slow.
 - [open-never-finishes-with-many-intents](bugs/open-never-finishes-with-many-intents.md): Open never finished on an object with many intents.
 - [overload-collapses-without-the-gate](bugs/overload-collapses-without-the-gate.md): An overload collapses if impatient callers are not held back.
 - [parallel-expect-commits-both-win](bugs/parallel-expect-commits-both-win.md): Two commit lines with the same contents both won.

@@ -140,7 +140,8 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 	}
 	heard, needed := j.measures(heard)
 	j.reviewLoad(now, heard)
-	j.decide(now, j.compare(j.write.trusted+trustedTrip, s, leads, heard), leads > 0, needed)
+	found := j.compare(j.write.trusted+trustedTrip, s, leads, heard)
+	j.decide(now, found, j.confirmationsBeside(heard, s.Distance), leads > 0, needed)
 	j.own.Slow, j.own.Recovering = j.slowness != nil, j.slowness.GetRecovering() || j.slowness == nil && j.spell.justEnded(now, j.election)
 }
 
@@ -244,13 +245,30 @@ func causeOf(own, peer *pb.HealthReport, anchorsAreQuick bool) pb.Slowness_Cause
 	return pb.Slowness_ANCHORS
 }
 
+// confirmationsBeside is for how many intervals in a row the node must be slower than these peers.
+//
+// A write that outlasts an interval is sampled in each. If half of the peers' latest writes do, a few unlucky ones fill a window,
+// and the peers may have made too few to show their own. So a healthy node must then stay slower for a whole window.
+func (j *Judge) confirmationsBeside(peers []Peer, distance time.Duration) int {
+	long := 0
+	for _, p := range peers {
+		if beyond(micros(j.peers[p.ID].report.LastWriteUs), distance) > j.election/IntervalsPerElection {
+			long++
+		}
+	}
+	if j.slowness == nil && 2*long >= len(peers) {
+		return windowSamples
+	}
+	return confirmations
+}
+
 // decide moves between healthy, slow and recovering, given what the latest comparison has found.
-func (j *Judge) decide(now time.Duration, found *pb.Slowness, leads, needed bool) {
+func (j *Judge) decide(now time.Duration, found *pb.Slowness, confirmedAt int, leads, needed bool) {
 	if j.slowerFor++; found == nil {
 		j.slowerFor = 0
 	}
 	switch was := j.slowness; {
-	case j.slowerFor >= confirmations:
+	case j.slowerFor >= confirmedAt:
 		if was == nil {
 			last := j.spell
 			if j.spell = (spell{}); last.justEnded(now, j.election) {
@@ -269,7 +287,7 @@ func (j *Judge) decide(now time.Duration, found *pb.Slowness, leads, needed bool
 	}
 	// A client's move costs a handshake, so it must gain more than a leader's.
 	cause, far := found.GetCause(), farSlower(micros(found.GetDelayUs()), micros(found.GetPeerDelayUs()), j.election)
-	j.shunned.Store(j.slowerFor >= confirmations && far && (cause == pb.Slowness_NETWORK || cause == pb.Slowness_PROCESSOR))
+	j.shunned.Store(j.slowerFor >= confirmedAt && far && (cause == pb.Slowness_NETWORK || cause == pb.Slowness_PROCESSOR))
 }
 
 func (s spell) justEnded(now, election time.Duration) bool {

@@ -165,6 +165,12 @@ func TestAPeerThatHasNotWrittenIsNoMeasure(t *testing.T) {
 	must.Equal(t, r.everSlow, [3]bool{})
 }
 
+func TestANodeThatStaysSlowerThanSlowPeersGivesWay(t *testing.T) {
+	r := newRig()
+	r.samples = [3]Sample{{Write: 900 * ms}, {Write: 140 * ms}, {Write: 140 * ms}}
+	must.Equal(t, r.until(true) < 4*time.Second, true)
+}
+
 func TestNobodyIsSlow(t *testing.T) {
 	for name, story := range map[string]func(*rig){
 		"all are, each a little later than the last": func(r *rig) {
@@ -177,6 +183,14 @@ func TestNobodyIsSlow(t *testing.T) {
 			r.samples[0] = slowDisk
 			r.run(3 * interval)
 			r.samples = [3]Sample{slowDisk, slowDisk, slowDisk}
+		},
+		"all are, and one's first write is unlucky": func(r *rig) {
+			usual := Sample{Write: 140 * ms}
+			for waited := interval; waited <= 9*interval; waited += interval {
+				r.samples = [3]Sample{{Write: waited}, usual, usual}
+				r.run(interval)
+			}
+			r.samples[0] = usual
 		},
 		"all are very slow, and one more so": func(r *rig) {
 			r.samples = [3]Sample{{Write: 2 * time.Second}, {Write: 600 * ms}, {Write: 600 * ms}}
