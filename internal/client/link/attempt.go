@@ -77,7 +77,7 @@ func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 
 // shakesHands pays for a dial's handshake, once.
 func (s *search) shakesHands(now time.Duration, a *attempt) {
-	s.tries.spend(handshakePrice-a.price, now)
+	s.tries.shookHands(handshakePrice-a.price, now)
 	a.price = handshakePrice
 }
 

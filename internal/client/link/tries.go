@@ -25,6 +25,8 @@ type tries struct {
 	queue time.Duration
 	// retryAt is the time of the last try that has paid for retries.
 	retryAt time.Duration
+	// retryPaid is set from a handshake until a call is served, or its price has covered a retry.
+	retryPaid bool
 
 	silence // This counts since a node last answered.
 }
@@ -160,7 +162,7 @@ func (t *tries) begun(isPing bool, now time.Duration) {
 // served says that a call other than a ping has had a reply that is no refusal.
 func (t *tries) served(now time.Duration) {
 	t.spend(-1, now)
-	t.activeAt = max(now, 1)
+	t.activeAt, t.retryPaid = max(now, 1), false
 }
 
 // answered says that a node has been heard, so that the next silence begins with its first turn.
@@ -180,12 +182,24 @@ func (t *tries) wentDark(resent bool, now time.Duration) {
 
 // retry pays for sending a refused call again, and returns from when that may be. Last is the result for its previous refusal, or 0.
 // Calls that are refused together share a try. With the full depth, so do one call's first quick retries.
+// A handshake costs more than the bucket holds, so its price includes one such try, unless the network has a queue.
 func (t *tries) retry(last, now time.Duration) time.Duration {
-	if t.retryAt == 0 || now >= t.retryAt+maxBackoff || last == t.retryAt && t.depth() < pb.FullDepth {
+	needsTry := t.retryAt == 0 || now >= t.retryAt+maxBackoff || last == t.retryAt && t.depth() < pb.FullDepth
+	switch {
+	case !needsTry:
+	case t.retryPaid && t.queue == 0 && now < t.readyAt():
+		t.retryAt, t.retryPaid = now, false
+	default:
 		t.retryAt = max(now, t.readyAt())
 		t.spendOne(now)
 	}
 	return t.retryAt
+}
+
+// shookHands pays the rest of a handshake's price.
+func (t *tries) shookHands(rest float64, now time.Duration) {
+	t.spend(rest, now)
+	t.retryPaid = true
 }
 
 func (t *tries) probed(now time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -76,6 +77,17 @@ func TestWithoutTheFullDepthEachRetryTakesATry(t *testing.T) {
 		at = first
 	}
 	must.Equal(t, at > 27*time.Second, true)
+}
+
+func TestAHandshakePaysForOneRetry(t *testing.T) {
+	for depth := range uint32(pb.FullDepth + 1) {
+		var b tries
+		b.hear(3000, depth, 0)
+		b.shookHands(handshakePrice, time.Second)
+		first := b.retry(0, time.Second)
+		must.Equal(t, first, time.Second)
+		must.Equal(t, b.retry(first, first+maxBackoff) > first+3*time.Second, true)
+	}
 }
 
 func TestARoutersErrorGivesBackNoTries(t *testing.T) {
