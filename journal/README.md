@@ -61,6 +61,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [many-nodes](many-nodes.md): Keeping the nodes of one crowded machine in step.
 - [huge-pages](huge-pages.md): Huge pages for a node's heap.
 - [calls](calls.md): A call states its origin, only `access` makes its caller, and one table has every kind.
+- [the-slow-mode](the-slow-mode.md): Why a node with idle cores chose its longest rounds, and where a commit's time goes.
 
 ## Clients and connections
 
@@ -77,7 +78,6 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [starved-fleets](starved-fleets.md): Why a fleet with tickets collapsed on starved nodes, and why its dials now stand by.
 - [pacing-tries](pacing-tries.md): How a client of 0.6 that is cut off spends 100 tries.
 - [stated-gap](stated-gap.md): How a cluster works out the gap and the depth that it states.
-- [policy-in-the-simulator](policy-in-the-simulator.md): The simulator's check that a fleet's tries are bounded, and that service returns.
 - [watches-by-lease](watches-by-lease.md): Why a node holds a watch by datagram until it can spare a connection.
 - [handshakes-after-an-emergency](handshakes-after-an-emergency.md): Why idle clients wait for a stated time before they get new tickets.
 - [one-bucket](one-bucket.md): One rule for all of a client's tries, and why a large fleet has only one quick one.
@@ -172,6 +172,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [earlier-releases](earlier-releases.md): Every change of releases 0.2 to 0.5.
 - [one-served-level](one-served-level.md): Serving only the previous release's feature level, and keeping one decoder.
 - [no-client-below-level-4](no-client-below-level-4.md): Why an older cluster serves only admins until its upgrade is finished.
+- [growing-under-load](growing-under-load.md): Why growing a cluster kept commits waiting, and what now bounds that.
 
 ## Identity and secrets
 
@@ -231,6 +232,8 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [long-checks](long-checks.md): What each check before a release costs, and why its memory grew with every seed.
 - [promises-of-0.6](promises-of-0.6.md): The promises, checked against a record of calls under faults.
 - [seen-and-not-fixed](seen-and-not-fixed.md): Small faults of 0.6 that have no test yet, and two that only a busy CI showed.
+- [less-work-for-ci](less-work-for-ci.md): Where CI's processor time goes, and what was cut.
+- [policy-in-the-simulator](policy-in-the-simulator.md): The simulator's check that a fleet's tries are bounded, and that service returns.
 
 ## Measurements
 
