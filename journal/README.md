@@ -80,6 +80,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [stated-gap](stated-gap.md): How a cluster works out the gap and the depth that it states.
 - [watches-by-lease](watches-by-lease.md): Why a node holds a watch by datagram until it can spare a connection.
 - [handshakes-after-an-emergency](handshakes-after-an-emergency.md): Why idle clients wait for a stated time before they get new tickets.
+- [splitting-the-pool](splitting-the-pool.md): How `link.Pool` was split with no change of behaviour, and what is left of it.
 - [one-bucket](one-bucket.md): One rule for all of a client's tries, and why a large fleet has only one quick one.
 - [moving-to-the-leader](moving-to-the-leader.md): How clients move to their leaders without swamping them.
 - [reconnect-storm](reconnect-storm.md): Handshakes beside live traffic, in the first release.

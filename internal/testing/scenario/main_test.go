@@ -13,7 +13,7 @@ func TestMain(m *testing.M) {
 		"TestNoPlanReplacesALaterVersionWhateverTheClocksSay",
 		"TestAnApplianceIsNotOffIfANodeMayHaveSeenItReturn",
 		"TestTwoReplicasWithoutRoomGetPastAnEntryThatNeitherCanApply",
-		"TestWritesBehindClosedGatesAreAnsweredRightlyAndGoOnAfterwards",
+		"TestRationedWritesAreAnsweredRightlyAndGoOnAfterwards",
 		"TestRolloutKilledAtAnyMomentRepeatsNothing",
 		"TestAHistoryRetentionFreesAFullNode",
 		"TestNodesFetchTheirShardsThroughKillsAndNameWhatIsAltered",
