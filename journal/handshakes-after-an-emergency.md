@@ -27,6 +27,12 @@ New connections between the nodes timed out, and 2 minutes later the cluster was
 The time is the fleet's size over 100 handshakes a second for each core, which is about a tenth of what those can do. It heeds the operator's [limit on packets](stated-gap.md) too. For 900,000 on 96 cores that is 94 s.
 A renewal, a check-in and the redial of an idle client wait for a random part of it. A caller's own call does not, and its connection ends the wait.
 
+## At full size
+
+We ran that timetable again with `29e8f0c6`, on other machines. The cluster got over it: the 140 s after the rotation had 2,001 verdicts a second of the 2,000 that were offered, with a p99 of 1.1 s and a slowest call of 13.7 s.
+The fleet made 789,000 handshakes, and eight hosts had 34,000 to 65,000 packets a second from the 20th second to the 80th. Two nodes still turned clients away for a while, and the status had no problem left after 55 s.
+That build also had [the new policy of tries](one-bucket.md), so the gain is not this change's alone.
+
 ## What it costs
 
 After an emergency rotation, a leased watch hears of no change for up to that time and a renewal's. It reports trouble meanwhile, and its agent may show as off.

@@ -270,3 +270,49 @@ Each figure is one run, at 2,000 commits/s. The first two had release 0.6's poli
 
 In the first run 63% of the last 1% were in one shard of twelve. The two fleet machines that we read had no idle time in those 10 s.
 An appliance needs 2.2 answers. We take the rest for the reads with which watches joined their leases again, after their clients had followed a leader or given up after 5 s.
+
+## With leases, one bucket and credits
+
+The question: does that hold with [the new policy of tries](one-bucket.md), and does the cluster now get over an emergency rotation? These five runs shared another set of 73 machines, and had watches before the outage too.
+
+**The goal of 20 s is missed: 99% took 26.2 s by default, and 20.7 s with `packets_per_second` set. Every watch was back within a minute, and no answer was wrong.**
+
+The first builds were far worse than release 0.6's policy had been.
+
+| Build | Depth | 99% after | Answers for each appliance |
+|---|--:|--:|--:|
+| `29e8f0c6`, with the bucket | 1 | 57 s | 8.7 |
+| With credits, and [a lease that causes no move](watches-by-lease.md#wrong-guesses) | 1 | 58 to 60 s, in six processes; no audit | 10 |
+| The same, with `packets_per_second = 1200000` | 0 | 25.1 s | 3.5 |
+| `41d87427`, in which a client asks its own node before it moves | 1 | 26.2 s | 4.0 |
+| The same, with that setting | 0 | 20.7 s | 3.1 |
+
+A client with an empty bucket probed another node, and moved on its pong. So any call that was slower than a gap went round the nodes. The first two runs ended soon after the lost site was back, and may not have ended without it.
+
+| `41d87427`, one run each | By default | With the setting |
+|---|---|---|
+| **Time for 99% of the heads and verdicts** | **26.2 s** | **20.7 s** |
+| The limit, as above | 5.7 s | 5.7 s |
+| Programs ran: half, 90%, the last | 1.1, 3.8, 11.6 s | 1.2, 3.5, 17.6 s |
+| Pending verdicts | 6.0, 20.3, 51.3 s | 5.0, 14.1, 54.9 s |
+| Heads, with every verdict | 5.5, 20.2, 55.3 s | 6.9, 15.3, 56.7 s |
+| Watches that a node first held | 5.3, 18.9, 59.2 s | 6.6, 14.7, 58.2 s |
+| For each appliance: datagrams sent, and handshakes | 7.7, 0.07 | 7.0, 0.04 |
+| The live hosts in the first 10 s: nodes and anchors | 36 to 51% | 33 to 45% |
+| Sending: the kernel and the tunnel | 23 to 31% | 20 to 28% |
+| Waiting for the disk; idle; stolen | 1 to 3%; 17 to 35%; up to 3% | 1 to 4%; 19 to 40%; up to 19% |
+| A host's packets a second | 69,000 to 148,000 | 74,000 to 160,000 |
+| The last 1%: had tried several nodes; had dialed | All, against 75% of the fleet; 39%, against 7% | All, against 56%; 21%, against 2% |
+| Anchors lost, or replicas out of their groups, meanwhile | None. Busy nodes handed over a lead 8 times. | None, and 12 times |
+| `status` | Always answered, within 8.5 s | Always, within 5.1 s |
+| The largest node, which **misses** its budget | 2.7 GiB | 1.4 GiB |
+| The site's return: p99, in the worst second, and the slowest call | 70 ms, 1.3 s, 2.9 s | 46 ms, 0.34 s, 0.84 s |
+| The audit, and every watch's last commit | 1,381,367 versions, and no violation | 1,371,991, and none |
+
+### What stands in the way
+
+- **Packets still.** The hosts were a fifth to two fifths idle, at about the rate at which their tunnels were full in earlier runs. An appliance sent 7 datagrams where it needs 2.5, so over half were probes and copies.
+- **Clients leave live nodes.** A third have to leave the silent site, but 56 to 75% tried several nodes. We take the rest for clients whose own node was only slow, and whose calls are then forwarded. We did not count forwarded calls.
+- **The tail.** The last took 55 s in each of the last three runs. We did not trace that.
+- **Memory.** The budget allows nothing for leases or for a crowd's waiting calls, and we did not measure either by itself.
+- **The site's return** still slows some calls for a second or more. It brings over 120,000 handshakes, since [connections spread out](spreading-connections.md) at a pace that heeds only the cores. We did not tell their share from that of the leaders' moves.

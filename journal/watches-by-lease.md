@@ -1,6 +1,6 @@
 # Watches that need no connection
 
-**A node now holds a watch by datagram until it has room and time for its connection. 900,000 watching appliances then came back in 19 to 23 s, where they had taken 131. Connections stay, since an idle one costs a fifth of the bytes.**
+**A node now holds a watch by datagram until it has room and time for its connection. 900,000 watching appliances then came back in 19 to 23 s, where they had taken 131, and in [21 to 26 s with the new policy of tries](return-of-a-million.md#with-leases-one-bucket-and-credits). Connections stay, since an idle one costs a fifth of the bytes.**
 
 ## The problem
 
@@ -59,9 +59,10 @@ A small fleet fits in the bucket, and connects at once as before. A node that is
 
 - A client of 0.7 whose node is of 0.6 connects at once, where it used to ask for a time. So upgrade the nodes before a large fleet.
 - Clones of a leased agent are found, but not other agents that use its name.
-- Each move of a client to its leader costs another read, since the lease stays behind.
+- Each move of a client costs another read, since the lease stays behind. In a large fleet that waits for the next renewal, and so may a change.
 
 ## Wrong guesses
 
 - **That a lost lease means a node without leases.** A client that followed its leader just after its read took the closed socket for a refusal, and connected unasked. The first run at full size had that fault.
 - **That a short wait for the connection made clones unimportant.** A node without files never asks, and a leased clone's success then passed a wave. Running the scenarios with the patch showed it.
+- **That leases and moves fed each other.** When the new policy of tries first took 57 s, we kept a lease's read from counting towards a move, and put off the read after a move. The next run, which also had credits, took 59 s. The change stays, with no measured gain.

@@ -16,7 +16,7 @@ A fleet with tickets needs far fewer packets, and [came back with none dropped](
 A larger fleet with tickets did the same, and [now backs off](../a-crowd-on-a-full-network.md). In a harsh model its shards still lost their leaders for 13 s.
 That was not enough where the network's queues hold many seconds. [900,000 appliances with watches](../return-of-a-million.md#where-the-time-went), on hosts that passed 100,000 packets a second, had not recovered after 80 s.
 Clients now [double their waits there](../deep-queues.md). A model of 10,000 then recovers, but its shards have no leaders for half a minute or more. [At full size](../return-of-a-million.md#with-clients-that-double-their-waits), 99% had their heads after 131 s, and the lost site's return then cost shards their leaders again.
-With [watches that need no connection](../watches-by-lease.md), the 900,000 came back in 19 to 23 s. In the run whose logs we have, no node lost an anchor meanwhile, and no replica left its group.
+With [watches that need no connection](../watches-by-lease.md), the 900,000 came back in 21 to 26 s. No node lost an anchor meanwhile, and no replica left its group.
 The bug remains for clients without UDP or tickets, which is what the test has. Their SYNs and `ClientHello`s arrive before any node has a say, and they have heard of no pace.
 
 **Test.** `scenario.TestAReturningFleetThatFillsTheNetworkCostsNoShardItsLeader` is expected to fail, and did with each of 16 seeds. It ends at the first loss of the leader.
