@@ -407,6 +407,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [emergency-rotation-costs-every-client-a-handshake](bugs/emergency-rotation-costs-every-client-a-handshake.md) (open): An emergency rotation costs every client a handshake.
 - [fallback-waits-for-tcp](bugs/fallback-waits-for-tcp.md): A client that has gone over to TLS waits for TCP, although UDP passes again.
 - [fetching-node-ends-watches](bugs/fetching-node-ends-watches.md): A node that waited for `restore --fetch` ended every watch and call that reached it.
+- [idle-client-leaves-blocked-udp-late](bugs/idle-client-leaves-blocked-udp-late.md) (open): An idle client of a fleet of over 200 takes about 4 s to leave UDP that has just been blocked.
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [long-cut-heals-slowly](bugs/long-cut-heals-slowly.md): After a cut of over 125 s, callers in doubt wait up to 8 s for their verdicts.

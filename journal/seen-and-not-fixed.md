@@ -15,7 +15,12 @@ Independent testing showed these, or a fix left them. None lost a commit or gave
 | `quota`, `retention` and `token create` exit 1 though the change may be made | Let one time out. | The commands that change the register exit 4. |
 | A backup, or a running archiver, waits for ever for its own directory | Hang that mount. | [Only the record, and an archive that is being read, have a limit.](bugs/silent-place-stops-admins.md) |
 | An admin's `watch` ends at a node that waits for `restore --fetch` | Start such a node at an address of the profile. | [Other callers go on.](bugs/fetching-node-ends-watches.md) |
-| A write ends as `unknown`, with "intents.log.tmp: file exists" or "in use by another process" | Each showed once, in recorded rounds on a heavily overloaded host, where state directories were shared and replaced. | Neither is traced. |
+| After a node's pause at 100,000 commits a second, the slowest call takes 1.4 to 1.5 s, where 0.6's took 0.9 to 1.05 | `DATA_DIR=/dev/shm PARTS=5 benchmarks/failover.sh pause 100000 --fleet`, three times of three | p99 is the same. In a trace, the slow calls were in a healthy node's line, which said so. We suspect that calls of a lower rank starve while it catches up. |
+| A client's fifth call waits for a connection until its deadline, though datagrams pass | Refuse TCP, or fill the nodes, and make five small calls at once. 0.6 has it too. | Nothing wakes a call that waits for a connection when a datagram's place comes free. |
+| An emergency rotation leaves callers in doubt for 13 to 23 s if the fleet is larger than the nodes' files | 1,560 clients, and three nodes of 500 files each | Not traced. Each ticket needs a connection, which lingers. |
+| A request that waits through an outage is closed as `key_retired`, if keys rotate every 2 s | `TestRequestsThatWaitedThroughAnOutageAreNotClosed`, in 9 of seeds 1 to 20. It was 3 before [the bucket](one-bucket.md). | A client may come back one gap after its shard does. |
+| A commit takes 6.4 s on a link that loses and delays many datagrams | `TestCommitsSurviveDatagramsThatAreLostRepeatedAndLate`, in 1 of 12 seeds | Once its quick tries are spent, a client has one in each gap. |
+| After a node's removal, a client may ask that node for its new ticket, and wait 300 ms | Start the writers of `TestReplacingTheLeadersNodeKeepsNoCommitWaitingForATick` at node a. | It goes by its profile's addresses first. |
 
 ## Why a run of CI failed
 

@@ -60,7 +60,7 @@ func drillFleetCommand(d *faults.Drill) *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 1, "picks the contents and the arrivals")
 	flags.BoolVar(&config.TLSOnly, "tls-only", false, "the appliances use no datagrams")
 	flags.DurationVar(&config.Timeout, "timeout", 10*time.Second, "limit on one call, after which the appliance makes another")
-	flags.DurationVar(&config.Patience, "patience", 5*time.Minute, "limit on the start, and on each step of the audit")
+	flags.DurationVar(&config.Patience, "patience", 3*time.Minute, "limit on the start, and on each step of the audit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var part, parts int
 		if _, err := fmt.Sscanf(*share+"\n", "%d/%d\n", &part, &parts); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -142,8 +143,12 @@ func TestAClientOfALargeFleetLeavesBlockedUDP(t *testing.T) {
 			k := c.newTicketed()
 			c.RunFor(test.idleFor)
 			k.BlocksUDP = true
-			k.commitsWithin(test.limit)
+			took := k.commitNext()
+			must.Equal(t, tookOver(test.limit, took), nil)
 			k.commitsWithin(150 * time.Millisecond)
+			if test.limit > time.Second {
+				known.Issue(t, "idle-client-leaves-blocked-udp-late", tookOver(time.Second, took))
+			}
 		})
 	}
 }
