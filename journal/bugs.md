@@ -29,6 +29,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## The library
 
 - [cancelled-open-keeps-its-turn](bugs/cancelled-open-keeps-its-turn.md): A cancelled Open holds its object for a turn.
+- [checker-takes-nudge-for-stray-reply](bugs/checker-takes-nudge-for-stray-reply.md): The simulator took a watch's nudge for a reply that nobody had asked for.
 - [chmod-or-snapshot-closes-writes](bugs/chmod-or-snapshot-closes-writes.md): A `chmod -R` or a hard-link copy of the state directory closed a running write.
 - [close-hangs-on-shared-state](bugs/close-hangs-on-shared-state.md): Close hung while another process had the state directory.
 - [closed-client-error-does-not-match](bugs/closed-client-error-does-not-match.md): A closed client's error was not always ErrClientClosed.
@@ -49,7 +50,9 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [late-retention-drops-at-once](bugs/late-retention-drops-at-once.md): A retention of `6m` was taken on trust, and dropped months of contents at once.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [missedsince-denies-own-submit](bugs/missedsince-denies-own-submit.md): MissedSince denied a head that was in the chain.
+- [new-client-takes-call-back-for-answer](bugs/new-client-takes-call-back-for-answer.md): A new client takes the call back of a node of 0.6 for the answer to its call.
 - [offline-commit-takes-other-contents-id](bugs/offline-commit-takes-other-contents-id.md): An offline commit printed another change's ID.
+- [old-client-takes-credit-for-answer](bugs/old-client-takes-credit-for-answer.md): A client of 0.6 takes a credit for the answer to its call.
 - [one-long-write-among-slow-disks](bugs/one-long-write-among-slow-disks.md): One long write made a node give way when all disks had just become slow.
 - [open-never-finishes-with-many-intents](bugs/open-never-finishes-with-many-intents.md): Open never finished on an object with many intents.
 - [overload-collapses-without-the-gate](bugs/overload-collapses-without-the-gate.md): An overload collapses if impatient callers are not held back.

@@ -82,3 +82,15 @@ func TestTheReplayOfACreditGivesNone(t *testing.T) {
 	}
 	must.Equal(t, countGranted(all), 2)
 }
+
+func TestTheCallBackOfAnOlderNodeAnswersNoCall(t *testing.T) {
+	p, f := New(host.Real, nil, nil, nil), new(flow)
+	p.UseDatagrams(nil, nil)
+	w := p.NewCall(t.Context(), &pb.Request{Call: &pb.Request_Read{Read: new(pb.Read)}}, nil, host.Real.NewSignal())
+	p.grams.own = f
+	p.grams.owe(w, 0)
+	p.grams.takeDatagram(f, w.tag, &pb.Reply{QueueEnded: true})
+	must.Equal(t, w.replied.Load(), false)
+	p.grams.takeDatagram(f, w.tag, new(pb.Reply))
+	must.Equal(t, w.replied.Load(), true)
+}

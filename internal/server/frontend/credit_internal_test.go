@@ -178,6 +178,30 @@ func TestALineOfDatagramsIsAcknowledgedAndRationedUntilItHasEnded(t *testing.T) 
 	r.holdsNothing(t)
 }
 
+// A client of release 0.6 ignores Reply.credit, and may still wait for the call whose tag that has.
+func TestNoCreditByDatagramLooksLikeTheAnswerToACall(t *testing.T) {
+	for name, request := range map[string]*pb.Request{"writes": commitOf(10, 0), "reads": aRead} {
+		r := newPortRig(DefaultLimits)
+		r.waitFor(time.Second, time.Second)
+		c := r.newClient("client")
+		c.send(1, request)
+		r.turn(0)
+		r.waitFor(creditPoll, time.Second)
+		r.answerAll()
+		r.turn(0)
+		r.waitFor(2*mostBusy, time.Second)
+		r.waitFor(settleTime, 0)
+		r.turn(0)
+		notices := slices.DeleteFunc(c.heard(), func(reply *pb.Reply) bool { return reply.Credit.GetNumber() == 0 })
+		must.Equal(t, len(notices) > 1 && notices[len(notices)-1].Credit.Calls == 1, true)
+		for _, notice := range notices {
+			if !notice.UnderWay && !notice.QueueEnded {
+				t.Errorf("%s: %v passes for an answer", name, notice)
+			}
+		}
+	}
+}
+
 func TestCallsThatWaitForASilentLeaderCauseNoRationing(t *testing.T) {
 	r := newPortRig(DefaultLimits)
 	for range 30 { // One shard in ten still answers.

@@ -18,7 +18,7 @@ import (
 // It reads the format by itself, and checks that:
 //   - No key is used twice with one nonce, whatever is restored or cloned.
 //   - A node sends an address at most three times the authentic bytes that have come from there for that call.
-//     All else gets at most one refusal, which is shorter.
+//     A watch's nudges come out of what the calls that bore its lease have left. All else gets at most one refusal, which is shorter.
 //   - A node's process serves each copy of a request once, so that a replay is charged to nobody.
 //   - A ticket's holder learns nothing of an object that it has no right to, or once it has been revoked.
 type datagramWatcher struct {
@@ -28,6 +28,8 @@ type datagramWatcher struct {
 	received    map[exchange]int                  // This is the authentic bytes that have arrived, times three, less the answers.
 	// refusable has the sizes of the datagrams that have arrived, and that no refusal has answered.
 	refusable map[exchange][]int
+	leased    map[uint64]string // This has the name of the client that has asked for a lease of each watch, by the watch's tag.
+	nudged    map[exchange]int  // This is the bytes of the nudges that have been sent.
 }
 
 // ticketSeen is a ticket, and all that was sent with it.
@@ -67,7 +69,7 @@ type exchange struct {
 
 func (s *sim) startDatagramWatcher() {
 	s.tickets, s.received, s.refusable = map[datagram.TicketID]*ticketSeen{}, map[exchange]int{}, map[exchange][]int{}
-	s.ticketsFrom = map[netip.AddrPort][]*ticketSeen{}
+	s.ticketsFrom, s.leased, s.nudged = map[netip.AddrPort][]*ticketSeen{}, map[uint64]string{}, map[exchange]int{}
 	s.OnExport = func(holder pki.Identity, secret []byte) {
 		t := &ticketSeen{holder: holder, sealed: map[nonceUse][]byte{}, calls: map[uint64]*callSeen{}}
 		copy(t.keys.Down[:], secret[copy(t.keys.Up[:], secret):])
@@ -154,6 +156,9 @@ func (s *sim) requestSent(d *machine.Datagram) {
 	}
 	first := call.request == nil
 	call.request = request
+	if watch := request.GetRead().GetStandsFor(); watch.GetLease() != 0 {
+		s.leased[watch.Tag] = t.holder.Name
+	}
 	node := s.running[d.Node]
 	if call.sender == nil || s.blind || request.GetPing() != nil {
 		return
@@ -197,10 +202,11 @@ func (s *sim) isRevoked(who pki.Identity) bool {
 	return slices.ContainsFunc(s.guests, func(g *guest) bool { return g.revoked && g.Name == who.Name && g.Enrolled == who.Enrolled })
 }
 
-// openAnswer returns nil unless a datagram answers a call that has reached its node.
+// openAnswer returns nil unless a datagram answers a call that has reached its node, or has the tag of its client's leased watch.
 func (s *sim) openAnswer(d *machine.Datagram) (*ticketSeen, datagram.Part) {
 	for _, t := range s.ticketsFrom[d.Source] {
-		if p, ok := openSealed(t.keys.Down, d.Payload, 1); ok && t.calls[p.Tag] != nil && t.calls[p.Tag].at[d.Node] != nil {
+		p, ok := openSealed(t.keys.Down, d.Payload, 1)
+		if ok && (t.calls[p.Tag] != nil && t.calls[p.Tag].at[d.Node] != nil || s.isNudge(t, p.Tag)) {
 			p.Piece = leadingField(p.Piece)
 			return t, p
 		}
@@ -216,6 +222,10 @@ func (s *sim) answerSent(d *machine.Datagram) {
 		return
 	}
 	s.checkNonce(t, &part, d)
+	if s.isNudge(t, part.Tag) {
+		s.checkNudge(d, part.Piece)
+		return
+	}
 	asked := exchange{d.Node, d.Source, part.Tag}
 	if s.received[asked] -= len(d.Payload); s.received[asked] < 0 {
 		s.failf("%s has sent %v %d bytes more than three times what came from there", node, d.Source, -s.received[asked])
@@ -243,6 +253,31 @@ func (s *sim) answerSent(d *machine.Datagram) {
 	if call.sender != nil && !s.blind {
 		s.reply(scene{s.running[d.Node], call.sender, nil}, reply)
 	}
+}
+
+func (s *sim) isNudge(t *ticketSeen, tag uint64) bool {
+	name, isLeased := s.leased[tag]
+	return isLeased && name == t.holder.Name
+}
+
+// checkNudge checks a datagram that tells a client to read a watched object again.
+func (s *sim) checkNudge(d *machine.Datagram, message []byte) {
+	left := 0
+	for _, t := range s.ticketsFrom[d.Source] {
+		for tag, call := range t.calls {
+			if call.request != nil && call.request.StandIn().GetLease() != 0 {
+				left += s.received[exchange{d.Node, d.Source, tag}]
+			}
+		}
+	}
+	to := exchange{node: d.Node, source: d.Source}
+	if s.nudged[to] += len(d.Payload); s.nudged[to] > left {
+		s.failf("%s has sent %v %d bytes of nudges that no request has paid for", d.Node.Machine.Name, d.Source, s.nudged[to]-left)
+	}
+	if len(message) > 0 {
+		s.failf("%s has sent %v a nudge that is not empty", d.Node.Machine.Name, d.Source)
+	}
+	s.counts["nudges sent"]++
 }
 
 // countAnswer reports whether a reply says that its request was served, and is not only about the datagram or the queue.
