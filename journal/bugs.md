@@ -44,6 +44,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [full-state-disk-swallows-later-change](bugs/full-state-disk-swallows-later-change.md): A state disk that filled during a commit made it answer a later change.
 - [gateway-reads-stay-lost](bugs/gateway-reads-stay-lost.md): A running gateway still answered "lost" after the acknowledgement.
 - [gateway-told-intent-swallows-next-change](bugs/gateway-told-intent-swallows-next-change.md): A change was reported and never made, after the gateway had told a line's verdict.
+- [held-writes-leave-silence-unprobed](bugs/held-writes-leave-silence-unprobed.md) (open): Writes were held, or met a dead connection, after an overload had ended.
 - [hopeless-command-loop-stalls-writers](bugs/hopeless-command-loop-stalls-writers.md): A loop of commands that could not win still got turns.
 - [idle-client-makes-too-old-id](bugs/idle-client-makes-too-old-id.md): A client that had lost its connection made an ID that was too old to tell.
 - [interleaved-replies-destroy-each-other](bugs/interleaved-replies-destroy-each-other.md): Two replies whose datagrams are interleaved destroy each other.
@@ -419,6 +420,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [many-updates-collapse](bugs/many-updates-collapse.md): Many `Update`s of one client on one object fall to a few commits a second.
 - [move-strands-idle-clients](bugs/move-strands-idle-clients.md): Moving the nodes one at a time strands a running client that is idle.
 - [overdue-write-probes-without-a-ticket](bugs/overdue-write-probes-without-a-ticket.md): An overdue write at the gate crashed a client whose ticket had gone.
+- [overload-falls-short-of-peak](bugs/overload-falls-short-of-peak.md) (open): A fleet's overload serves about two thirds of the peak.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [prepare-seals-under-retired-key](bugs/prepare-seals-under-retired-key.md): `Session.Prepare` sealed under a key that an emergency had already retired.
 - [probes-fill-a-thin-line](bugs/probes-fill-a-thin-line.md): On a thin line with a deep buffer, clients' probes keep the line full.

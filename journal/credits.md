@@ -49,7 +49,16 @@ The servers had one core of a busy machine, and callers had 1 s. Each figure is 
 | 64 busy clients offer 22,000 a second | 198, 156, 97, 86%, and 1% while 150 other threads ran | 1,602; 4,411; 6,125; 9,790; 13,022 |
 | Twice the peak of reads | 42, 57, 45% of the reads, and 76, 100, 100% of the commits | 545; 22; 62 |
 
-So reads no longer stop commits, but are far from their own peak. We have not traced that.
+These are later runs on a quiet machine, at `41d87427`, and the last two of the reads and the last of the fleet at `4986a547`. Three clusters ran side by side, each on nine cores. One more run of the fleet was cut off at 70 s, with no result.
+
+| | Peak, a second | Share of it | Unknown |
+|---|---|---|---|
+| 12,000 clients offer 2.5 times the peak | 10,029; 10,080; 12,198 | 96, 68, 65% | 106; 1,786; 295, or 0.1, 3.2 and 0.5% |
+| 64 busy clients offer 22,000 a second, after their first 2 s | 2,676; 3,310; 5,857 | 183, 174, 107% | 4,344; 1,968; 3,920 in the whole run |
+| Twice the peak of reads | 13,958; 13,918; 15,124; 16,883; 16,145 | 70, 62, 71, 63, 68% of the reads, and all commits | None |
+
+In the second second after the overload, the fleet's p99 was 42 to 45 ms. The busy clients' p99 was under 500 ms after 2 s.
+So nothing collapses, and reads no longer stop commits. But a fleet [falls short of its peak](bugs/overload-falls-short-of-peak.md), and over 0.1% of the commits end unknown.
 
 ## Wrong guesses
 

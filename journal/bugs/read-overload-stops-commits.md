@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** `endsDoubt` counts every read. So reads pass no gate, may use all of their time in a line, and get three places in four. Their queue keeps the gates of the writes closed.
 
-**Fix.** Reads have their own [credits](../credits.md), and their own line, which comes last. So their queue holds back only reads.
+**Fix.** Reads have their own [credits](../credits.md), and their own line, which comes last. So their queue holds back only reads. Those [still fall short of their peak](overload-falls-short-of-peak.md).
 
 **Test.** `scenario.TestAnOverloadOfReadsDoesNotStopCommits`. Without the fix, 27 of its 90 commits got through.
 

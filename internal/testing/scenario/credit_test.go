@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -311,6 +312,36 @@ func TestALostCreditLapsesWithinASecond(t *testing.T) {
 	must.Equal(t, w.hasEnded(), false)
 	must.Equal(t, c.RunUntil(time.Second-2*moment, w.hasEnded), true)
 	must.Equal(t, w.verdict.Outcome, ledgerlock.Committed)
+}
+
+// The write that begins at the lapse ends before it has tried another node. The next must not wait for a second lapse.
+func TestHeldWritesGoOnWithTheProbesOfOneThatHadNoAnswer(t *testing.T) {
+	c := newCluster(t)
+	k, w := c.heldWrite(2*time.Second, time.Second/3)
+	must.Equal(t, c.RunUntil(patience, w.endedUnsent), true)
+	deaf, sent := k.process.Flows(), false
+	c.OnDatagram = func(d *machine.Datagram) {
+		sent = sent || !d.Answer && slices.Contains(deaf, d.Flow)
+		d.Drop = d.Answer && slices.Contains(deaf, d.Flow)
+	}
+	put := func() (v ledgerlock.Verdict) {
+		_ = k.within(3*moment, true, func(ctx context.Context, _ *client) (err error) {
+			v, err = k.Put(ctx, k.Name, []byte("contents"))
+			return err
+		})
+		return v
+	}
+	c.fallBehind(0)
+	var last ledgerlock.Verdict
+	k.process.Go(func() {
+		for last.Outcome != ledgerlock.Committed {
+			last = put()
+		}
+	})
+	must.Equal(t, c.RunUntil(patience, func() bool { return sent }), true)
+	lapsed := c.Now()
+	must.Equal(t, c.RunUntil(patience, func() bool { return last.Outcome == ledgerlock.Committed }), true)
+	known.Issue(t, "held-writes-leave-silence-unprobed", tookOver(2*time.Second, c.Now()-lapsed))
 }
 
 // The alert of an overload depends on this count, since such a write never reaches a node.

@@ -131,6 +131,47 @@ func TestAnOverloadOfReadsDoesNotStopCommits(t *testing.T) {
 	must.Equal(t, commits.shortOf(commitRate, lasts), nil)
 }
 
+// measurePeak returns how many calls are served in a second, while random clients keep 256 under way.
+func (c *cluster) measurePeak(fleet []*client, call offeredCall) int {
+	served, stopped := 0, false
+	var begin func()
+	begin = func() {
+		k := fleet[c.Rand.IntN(len(fleet))]
+		k.process.Go(func() {
+			outcome, err := call(k.process.Context(), k, fmt.Sprint(k.Name, "/", c.Rand.Uint64()))
+			if err == nil && outcome == ledgerlock.Committed {
+				served++
+			}
+			if !stopped {
+				c.After(0, begin)
+			}
+		})
+	}
+	for range 256 {
+		begin()
+	}
+	c.RunFor(time.Second / 2)
+	before := served
+	c.RunFor(time.Second)
+	peak := served - before
+	stopped = true
+	c.RunFor(3 * time.Second)
+	return peak
+}
+
+func TestAnOverloadOfReadsKeepsTheirPeak(t *testing.T) {
+	const lasts = 3 * time.Second
+	c := newRoomyCluster(t)
+	fleet := c.newIdleFleet(crowdedFleet)
+	c.slowProcessors()
+	peak := c.measurePeak(fleet, offeredRead)
+	reads := c.offer(fleet, 2*peak, lasts, offeredRead)
+	c.RunFor(lasts)
+	short := reads.shortOf(peak, lasts) // Those that end later have had the node to themselves.
+	c.RunFor(2 * time.Second)
+	known.Issue(t, "overload-falls-short-of-peak", short)
+}
+
 func TestAnOverloadFromABusyClientKeepsItsUsefulWork(t *testing.T) {
 	const peak, size, lasts = 400, 16 << 10, 4 * time.Second
 	for name, narrow := range map[string]func(*cluster, *client){
