@@ -41,6 +41,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [earlier-false-when-intent-resent](bugs/earlier-false-when-intent-resent.md): Earlier was false for the verdict of a resent intent.
 - [first-retry-waits-for-its-handshake](bugs/first-retry-waits-for-its-handshake.md): A new client whose first call was refused waited about 3 s to repeat it.
 - [full-disk-reconcile-misses-queued-write](bugs/full-disk-reconcile-misses-queued-write.md): On a full disk, `reconcile` missed a write in the gateway's socket.
+- [full-nodes-make-tries-dear](bugs/full-nodes-make-tries-dear.md): A client that full nodes turned away came round too slowly.
 - [full-state-disk-swallows-later-change](bugs/full-state-disk-swallows-later-change.md): A state disk that filled during a commit made it answer a later change.
 - [gateway-reads-stay-lost](bugs/gateway-reads-stay-lost.md): A running gateway still answered "lost" after the acknowledgement.
 - [gateway-told-intent-swallows-next-change](bugs/gateway-told-intent-swallows-next-change.md): A change was reported and never made, after the gateway had told a line's verdict.

@@ -213,11 +213,12 @@ func (t *tries) dialed(now time.Duration) {
 }
 
 // refused gives back part of a try's price, since a machine that refuses it at once shows that no queue has held it.
-// An address's first refusal is free, so that a client soon gets through a long list of them. Later ones cost more and more.
+// An address's first refusal is free, so that a client soon gets through a long list of them. Later ones cost more and more,
+// up to one try even after a handshake: a client must go round full nodes until one has room.
 func (t *tries) refused(address string, price float64, now time.Duration) {
 	t.refusals++
 	if slices.Contains(t.refusers, address) {
-		price *= 1 - float64(min(max(t.refusals, cheapRefusals/4), cheapRefusals))/cheapRefusals
+		price -= float64(min(max(t.refusals, cheapRefusals/4), cheapRefusals)) / cheapRefusals
 	} else {
 		t.refusers = append(t.refusers, address)
 	}

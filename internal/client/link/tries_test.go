@@ -100,3 +100,13 @@ func TestARoutersErrorGivesBackNoTries(t *testing.T) {
 	}
 	must.Equal(t, b.debt > 8, true)
 }
+
+func TestATryThatIsTurnedAwayAfterItsHandshakeCostsAtMostOne(t *testing.T) {
+	const refusals = 2 * cheapRefusals
+	var b tries
+	for range refusals {
+		b.spend(handshakePrice, 0)
+		b.refused("full", handshakePrice, 0)
+	}
+	must.Equal(t, b.debt <= refusals, true)
+}
