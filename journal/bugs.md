@@ -45,7 +45,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [full-state-disk-swallows-later-change](bugs/full-state-disk-swallows-later-change.md): A state disk that filled during a commit made it answer a later change.
 - [gateway-reads-stay-lost](bugs/gateway-reads-stay-lost.md): A running gateway still answered "lost" after the acknowledgement.
 - [gateway-told-intent-swallows-next-change](bugs/gateway-told-intent-swallows-next-change.md): A change was reported and never made, after the gateway had told a line's verdict.
-- [held-writes-leave-silence-unprobed](bugs/held-writes-leave-silence-unprobed.md) (open): Writes were held, or met a dead connection, after an overload had ended.
+- [held-writes-leave-silence-unprobed](bugs/held-writes-leave-silence-unprobed.md): Writes were held, or met a dead connection, after an overload had ended.
 - [hopeless-command-loop-stalls-writers](bugs/hopeless-command-loop-stalls-writers.md): A loop of commands that could not win still got turns.
 - [idle-client-makes-too-old-id](bugs/idle-client-makes-too-old-id.md): A client that had lost its connection made an ID that was too old to tell.
 - [interleaved-replies-destroy-each-other](bugs/interleaved-replies-destroy-each-other.md): Two replies whose datagrams are interleaved destroy each other.

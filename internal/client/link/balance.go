@@ -17,6 +17,7 @@ type balance struct {
 	// If no credit comes or is spent for lapse, a call begins without. It is its own probe, so a held call needs no other.
 	lapse, lapseAt time.Duration
 	spentAt        time.Duration
+	lapsed         bool // A call has begun so, and the node has said nothing of credits since.
 	// These calls wait, oldest first. Those that are late have used a third of their time. Some of both may have ended.
 	held, late []*waiter
 }
@@ -51,7 +52,7 @@ func (w *waiter) isTooLate(now time.Duration) bool {
 // credit takes a node's word. The client has so many calls under way.
 func (b *balance) credit(c *pb.Credit, underWay int, now time.Duration) {
 	b.rationed, b.easing, b.lapse = true, false, min(maxBusy, time.Duration(c.LapseMs)*time.Millisecond)
-	b.lapseAt = now + b.lapse
+	b.lapseAt, b.lapsed = now+b.lapse, false
 	b.add(int(min(c.Calls, 1<<16)), underWay, now)
 }
 
@@ -127,6 +128,7 @@ func (b *balance) review(w *waiter, now time.Duration) time.Duration {
 		return easingLapse
 	}
 	b.grant(now)
+	b.lapsed = true
 	return b.lapse
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -341,7 +340,7 @@ func TestHeldWritesGoOnWithTheProbesOfOneThatHadNoAnswer(t *testing.T) {
 	must.Equal(t, c.RunUntil(patience, func() bool { return sent }), true)
 	lapsed := c.Now()
 	must.Equal(t, c.RunUntil(patience, func() bool { return last.Outcome == ledgerlock.Committed }), true)
-	known.Issue(t, "held-writes-leave-silence-unprobed", tookOver(2*time.Second, c.Now()-lapsed))
+	must.Equal(t, tookOver(2*time.Second, c.Now()-lapsed), nil)
 }
 
 // The alert of an overload depends on this count, since such a write never reaches a node.
