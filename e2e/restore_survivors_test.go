@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -49,6 +50,9 @@ func TestARestoreFindsAnAnchorThatHasMovedSinceTheBackup(t *testing.T) {
 	check(t, c.Stop("anchor-2"))
 	c.resize(ok, "anchor", "replace", "anchor-2", "--address", ports.Addresses[0])
 	check(t, c.restart("anchor-2"))
+	eventually(t, "the anchor listens at its new address", func() bool {
+		return bytes.Contains(must(os.ReadFile(c.LogPath("anchor-2"))), []byte("address="+ports.Addresses[0]))
+	})
 	c.each([]string{"node-1", "anchor-1", "anchor-3"}, c.Stop)
 	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
 	admin.run(failed, restore...).says("retire anchor-2 for good")
