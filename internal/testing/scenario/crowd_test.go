@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -154,7 +155,7 @@ func TestAClientOfALargeFleetLeavesBlockedUDP(t *testing.T) {
 }
 
 func withCapacity(c *pb.Capacity) func(*pb.ClusterMap) {
-	return func(m *pb.ClusterMap) { m.Values = slices.Insert(m.Values, 0, c.Record().Values[0]) }
+	return func(m *pb.ClusterMap) { m.Values = register.With(m.Values, c.Record().Values) }
 }
 
 func TestAClientOfALargeFleetStaysWithANodeThatIsOnlySlowToCommit(t *testing.T) {
