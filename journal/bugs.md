@@ -434,6 +434,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [short-deadlines-never-fail-over](bugs/short-deadlines-never-fail-over.md): A client with short deadlines never left a node that could not reach its leader.
 - [short-timeout-never-leaves-blocked-udp](bugs/short-timeout-never-leaves-blocked-udp.md): Once UDP is blocked, a command with a short time-out fails for the rest of its ticket's life.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
+- [stale-pong-moves-a-client](bugs/stale-pong-moves-a-client.md) (open): A late pong for a call that has ended makes a client send its next call twice.
 - [stall-before-a-cut-delays-the-heal](bugs/stall-before-a-cut-delays-the-heal.md): A short stall in the minute before a cut makes callers wait up to 17 s after the heal.
 - [status-blames-healthy-nodes](bugs/status-blames-healthy-nodes.md): With one node shut out for its release, status blamed the others or exited 0.
 - [time-out-forgets-the-refusal](bugs/time-out-forgets-the-refusal.md): A call that timed out in the middle of a try forgot why it had been refused.

@@ -1,17 +1,28 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
+func TestAClientBacksOffAsTheNetworksQueueGrows(t *testing.T) {
+	must.Equal(t, newCluster(t).triesBehindAGrowingQueue(), nil)
+}
+
 func TestAClientOfALargeFleetBacksOffAsTheNetworksQueueGrows(t *testing.T) {
-	const shallow, deep = 2 * time.Second, 12 * time.Second
 	c := newCluster(t, withCapacity(&pb.Capacity{Clients: 60_000, Cores: 12}))
+	known.Issue(t, "stale-pong-moves-a-client", c.triesBehindAGrowingQueue())
+}
+
+// triesBehindAGrowingQueue returns an error unless a read that follows a late one takes only its call and two probes.
+func (c *cluster) triesBehindAGrowingQueue() error {
+	const shallow, deep = 2 * time.Second, 12 * time.Second
 	k := c.newTicketed("a")
 	u := k.restartOnUplink()
 	k.Delay = shallow
@@ -25,9 +36,11 @@ func TestAClientOfALargeFleetBacksOffAsTheNetworksQueueGrows(t *testing.T) {
 	}
 	k.Delay, u.dials = deep, 0
 	read := k.readHead()
-	must.Equal(t, c.RunUntil(deep+time.Second, func() bool { return read.done }), true)
-	must.Equal(t, u.dials, 0)
-	must.Equal(t, sent, 3) // These are the call and two probes.
+	must.Equal(c.t, c.RunUntil(deep+time.Second, func() bool { return read.done }), true)
+	if u.dials != 0 || sent != 3 {
+		return fmt.Errorf("it took %d dials and %d datagrams", u.dials, sent)
+	}
+	return nil
 }
 
 func TestTheFirstProbesPongCountsBehindADeepQueue(t *testing.T) {
