@@ -52,6 +52,20 @@ The 200 is a judgement: that many clients with the full depth send about 3,000 p
 Three runs of each on a quiet machine then chose how long a client waits. A stuck client that came back after the queue's length and a random part of four gaps gave 98 to 99% in 16 s. One that always waited 3.5 to 7 s gave 87 to 96%.
 Waiting four or six times the queue's length after any late answer, in place of twice, sent fewer packets and gave 25 to 89%. In the same runs, 12,000 clients on a quarter of a core made 1,136, 1,435 and 1,521 commits a second, at 2.7, 2.1 and 2.1 calls each, with no dial and no unknown.
 
+## In turns with 0.6
+
+Three runs each, on a quiet machine that lost under half a core-second in any of them.
+
+| Scene | 0.6 | With the bucket and credits |
+|---|---|---|
+| The crowd: served in 16 s. The goal is 99%. | 1, 1 and 1% | 96, 95 and 99% |
+| Its p99 | 30 s, once the limit was lifted | 17.6, 15.9 and 15.3 s |
+| Starved nodes: commits a second | 56, 148 and 113 | 1,271, 1,529 and 1,624 |
+| Their calls for each commit | 28, 29 and 33 | 2.6, 2.1 and 2.0 |
+| An emergency rotation's worst p99 | 7.7, 2.7 and 2.4 s | 2.5, 3.9 and 3.1 s |
+
+The crowd still takes five times its limit. Its first tries keep the queue near 2 s, so its shards have no leaders for about 10 s.
+
 ## Wrong guesses
 
 - **That a prompt pong from another node is reason enough to move.** A client with an empty bucket then moved, and sent its call again, at every gap while that call was slow. The return of 900,000 took 57 s, with 9 answers for each client. Now such a pong pays for asking the client's own node.
